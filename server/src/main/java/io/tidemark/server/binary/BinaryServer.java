@@ -102,6 +102,7 @@ public final class BinaryServer implements AutoCloseable {
                 if (context.tlsHandlerFactory() != null) {
                   channel.pipeline().addLast(context.tlsHandlerFactory().apply(channel.alloc()));
                 }
+                NettyTransport.limitUnsentBytes(channel, OutputQueue.CHUNK_BYTES);
                 ConnectionGroup group = requireNonNull(groups.get(channel.eventLoop()));
                 channel.config().setRecvByteBufAllocator(new ReceiveAllocator(group.receiveBuffer));
                 channel.pipeline().addLast(new ClientConnection(group, channel));

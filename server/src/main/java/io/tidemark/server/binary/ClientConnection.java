@@ -61,6 +61,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   private @Nullable Object limitOwner;
   private @Nullable RoundTripProbe probe;
   private Message.@Nullable TopologyNotice lastNotice;
+  private long probeTimeNs;
+  private long lastRoundTripNs;
+  private long countedBytes;
+  private boolean isAwaitingProbe;
   private boolean hasUnflushedOutput;
   private boolean isPaused;
   private boolean isClosed;
@@ -150,11 +154,21 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     if (session == null || !session.subscriptions.pollAll()) {
       return false;
     }
+    flushEvents();
+    return true;
+  }
+
+  /** Flushes written events, and samples their round trip if that is due. */
+  void flushEvents() {
     if (probe != null && probe.isDue()) {
       announceCapabilities(probe);
     }
     flushOutput();
-    return true;
+  }
+
+  /** Estimates the round trip of the unanswered probe, or returns 0 without one. */
+  long estimateTransitNs(long nowNs) {
+    return isAwaitingProbe ? Math.max(lastRoundTripNs, nowNs - probeTimeNs) : 0;
   }
 
   @Override
@@ -251,6 +265,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
     }
     writer.publishMetrics();
     output.flush();
+    if (session != null) {
+      session.usage.recordSentBytes(output.getWrittenBytes() - countedBytes);
+      countedBytes = output.getWrittenBytes();
+    }
     hasUnflushedOutput = false;
     if (isPaused && !output.isCongested()) {
       isPaused = false;
@@ -347,6 +365,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
       if (probe != null) {
         probe.recordResponse();
       }
+      if (isAwaitingProbe) {
+        isAwaitingProbe = false;
+        lastRoundTripNs = System.nanoTime() - probeTimeNs;
+        group
+            .context
+            .admission()
+            .recordRoundTrip(lastRoundTripNs, session.subscriptions.hasReplay());
+      }
       announceTopology();
     } else {
       session.handleMessage(message);
@@ -382,6 +408,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   /** A client answers each announcement with its own, so a repeated one measures a round trip. */
   private void announceCapabilities(RoundTripProbe roundTripProbe) {
     roundTripProbe.recordRequest();
+    probeTimeNs = System.nanoTime();
+    isAwaitingProbe = true;
     sendMessage(new Message.Announce(Capabilities.CURRENT));
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.admission.KeyUsage;
 import io.tidemark.server.security.Principal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
 /** Routes the frames of an authenticated connection. Confined to its event loop. */
 final class ClientSession {
   final Principal principal;
+  final KeyUsage usage;
   final ConnectionSubscriptions subscriptions;
   final ConnectionReads reads;
   final ConnectionProbes probes;
@@ -22,9 +24,11 @@ final class ClientSession {
     this.connection = connection;
     this.group = group;
     this.principal = principal;
+    usage = group.context.admission().getUsage(principal.getName());
     subscriptions = new ConnectionSubscriptions(connection, group, principal);
+
     probes = new ConnectionProbes(connection, group, subscriptions);
-    reads = new ConnectionReads(connection, group, principal);
+    reads = new ConnectionReads(connection, group, principal, subscriptions.unansweredReads);
   }
 
   /** Handles one message. Throws only for a protocol violation, which ends the connection. */

@@ -34,6 +34,7 @@ final class ConnectionGroup {
   final CompressedFrames compressedFrames;
   final SharedResults sharedResults = new SharedResults();
   final SharedMisses<ConnectionReads.Recipient> sharedMisses = new SharedMisses<>();
+  final UnansweredReads.ThreadTotal unansweredReads = new UnansweredReads.ThreadTotal();
   final ReusableBuffer receiveBuffer = new ReusableBuffer();
   final ReusableBuffer sendBuffer = new ReusableBuffer();
   private final EventExecutor executor;

@@ -13,6 +13,7 @@ import io.tidemark.protocol.wire.Frames;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadRequest;
+import io.tidemark.server.admission.KeyUsage;
 import io.tidemark.server.cache.EncodedRows;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.read.GatedRequest;
@@ -37,6 +38,7 @@ final class ConnectionReads {
     private final ShardReader reader;
     private final long currentHistoryId;
     private final List<HeldRows> heldRows;
+    private boolean isCounted;
 
     WaitingRead(
         int id,
@@ -61,6 +63,7 @@ final class ConnectionReads {
 
     @Override
     protected void onRows(List<RowSet> wholeRows) {
+      uncountRead();
       try {
         reader.checkNoForkSince(currentHistoryId);
         List<RowSet> results = ProjectedRows.projectResults(clientRequests, wholeRows);
@@ -83,7 +86,24 @@ final class ConnectionReads {
 
     @Override
     protected void onFailure(TidemarkException error) {
+      uncountRead();
       failRead(id, reader, error);
+    }
+
+    /** A read ahead of the cache costs nothing while it waits, and is no read-back. */
+    void submitTo(ReadDispatcher dispatcher) {
+      isCounted = token.position() <= reader.getCachePosition();
+      if (isCounted) {
+        unansweredReads.addRead(token.shard());
+      }
+      dispatcher.submitRequest(this);
+    }
+
+    private void uncountRead() {
+      if (isCounted) {
+        isCounted = false;
+        unansweredReads.removeRead(token.shard());
+      }
     }
 
     boolean isConnectionClosed() {
@@ -134,7 +154,9 @@ final class ConnectionReads {
           .allMatch(recipient -> recipient.reads().connection.isClosed());
     }
 
-    private static void answerRecipients(List<Recipient> recipients, Consumer<Recipient> action) {
+    private void answerRecipients(List<Recipient> recipients, Consumer<Recipient> action) {
+      recipients.forEach(
+          recipient -> recipient.reads().unansweredReads.removeRead(reader.getShard()));
       TaskGuard.forEachGuarded(
           recipients, action, recipient -> recipient.reads().connection.abortConnection());
     }
@@ -160,12 +182,20 @@ final class ConnectionReads {
   private final ClientConnection connection;
   private final ConnectionGroup group;
   private final Principal principal;
+  private final KeyUsage usage;
+  private final UnansweredReads unansweredReads;
   private final IntObjectMap<Message.DefineTable> tablesById = new IntObjectHashMap<>();
 
   /** The progress in the READ_BATCH frame at which congestion has stopped the connection. */
   private int answeredBatchReadCount;
 
-  ConnectionReads(ClientConnection connection, ConnectionGroup group, Principal principal) {
+  ConnectionReads(
+      ClientConnection connection,
+      ConnectionGroup group,
+      Principal principal,
+      UnansweredReads unansweredReads) {
+    this.unansweredReads = unansweredReads;
+    usage = group.context.admission().getUsage(principal.getName());
     this.connection = connection;
     this.group = group;
     this.principal = principal;
@@ -246,7 +276,7 @@ final class ConnectionReads {
       ReadDispatcher dispatcher = group.getDispatcher(token.shard());
       reader = dispatcher.getReader();
       long currentHistoryId = reader.checkShard(token.shard());
-      reader.admitRead(ReadRequest.countKeys(read.requests()));
+      admitRead(reader, ReadRequest.countKeys(read.requests()));
       boolean isHandled =
           token.historyId() == currentHistoryId
               && ((isShareable && !ReadRequest.hasColumns(read.requests()))
@@ -280,6 +310,7 @@ final class ConnectionReads {
     }
     Recipient recipient = new Recipient(this, id);
     if (group.sharedMisses.tryJoinMiss(principal, read, recipient, nowNs)) {
+      unansweredReads.addRead(reader.getShard());
       reader.recordMiss(keyCount);
       return true;
     }
@@ -291,6 +322,7 @@ final class ConnectionReads {
     if (read.token().position() > reader.getCachePosition()) {
       return false;
     }
+    unansweredReads.addRead(reader.getShard());
     dispatcher.submitRequest(
         new SharedRead(
             read, group.sharedMisses.addMiss(principal, read, recipient, nowNs), reader));
@@ -351,7 +383,7 @@ final class ConnectionReads {
     ShardReader reader = dispatcher.getReader();
     try {
       int keyCount = run.getKeyCount();
-      reader.admitRead(keyCount);
+      admitRead(reader, keyCount);
       List<String> columns = definition.columns();
       // A projection needs the bytes of its rows.
       HeldRows heldRows = columns.isEmpty() ? run : HeldRows.NONE;
@@ -375,11 +407,16 @@ final class ConnectionReads {
     }
   }
 
+  private void admitRead(ShardReader reader, int keyCount) {
+    reader.admitRead(keyCount);
+    usage.admitRead(keyCount);
+  }
+
   /** Submits a read once its token proves valid. */
   private void submitRead(WaitingRead read, ReadDispatcher dispatcher) {
     Token token = read.token;
     if (dispatcher.getReader().verifyToken(token.historyId(), token.position())) {
-      dispatcher.submitRequest(read);
+      read.submitTo(dispatcher);
       return;
     }
     group
@@ -393,7 +430,7 @@ final class ConnectionReads {
                       if (failure != null) {
                         connection.sendFailure(read.id, failure);
                       } else if (result.token().historyId() == read.currentHistoryId) {
-                        dispatcher.submitRequest(read);
+                        read.submitTo(dispatcher);
                       } else {
                         // The node has validated the position in its history, not in the cache's.
                         read.onFailure(

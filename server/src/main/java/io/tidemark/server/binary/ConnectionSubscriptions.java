@@ -7,11 +7,11 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.wire.Capability;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.admission.AdmittedSubscription;
 import io.tidemark.server.change.EffectEncoder;
 import io.tidemark.server.delivery.Delivery;
 import io.tidemark.server.delivery.EventFormat;
 import io.tidemark.server.delivery.EventSource;
-import io.tidemark.server.delivery.ServerSubscription;
 import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.security.Principal;
 import java.util.ArrayList;
@@ -27,10 +27,11 @@ final class ConnectionSubscriptions {
   /** Bounds how long one subscriber that is catching up occupies the event loop. */
   private static final int MAX_FRAME_BYTES = 256 << 10;
 
-  private final class OpenSubscription {
+  private final class OpenSubscription implements AdmittedSubscription.Backpressure {
     final int id;
+    final int shard;
     final AtomicBoolean isPollScheduled = new AtomicBoolean();
-    final ServerSubscription cursor;
+    final AdmittedSubscription cursor;
     final @Nullable EffectEncoder effectEncoder;
     long creditBytes;
     boolean isClosed;
@@ -40,6 +41,7 @@ final class ConnectionSubscriptions {
 
     OpenSubscription(Message.Subscribe request) {
       id = request.id();
+      shard = request.shard();
       creditBytes = request.creditBytes();
       EventFormat format =
           connection.getClientCapabilities().hasCapability(Capability.COMPACT_EVENTS)
@@ -61,7 +63,19 @@ final class ConnectionSubscriptions {
               /* summarizesLargeTransactions= */ effectEncoder != null,
               quotaKey != null && quotaKey.id() == id ? quotaKey.keyName() : principal.getName(),
               request.selection());
-      cursor = events.subscribe(parameters, this::schedulePoll);
+      cursor = group.context.admission().subscribe(events, parameters, this, this::schedulePoll);
+    }
+
+    @Override
+    public int limitEventBytes(int maxBytes) {
+      int allowedBytes = unansweredReads.limitEventBytes(shard, maxBytes);
+      isBlocked = allowedBytes == 0;
+      return allowedBytes;
+    }
+
+    @Override
+    public long getTransitTimeNs(long nowNs) {
+      return connection.estimateTransitNs(nowNs);
     }
 
     void sendEffects(Delivery delivery) {
@@ -79,7 +93,7 @@ final class ConnectionSubscriptions {
             () -> {
               isPollScheduled.set(false);
               if (pollEvents(this)) {
-                connection.flushOutput();
+                connection.flushEvents();
               }
             });
       }
@@ -91,6 +105,8 @@ final class ConnectionSubscriptions {
       }
     }
   }
+
+  final UnansweredReads unansweredReads;
 
   private final ClientConnection connection;
   private final ConnectionGroup group;
@@ -106,6 +122,9 @@ final class ConnectionSubscriptions {
     this.connection = connection;
     this.group = group;
     this.principal = principal;
+    unansweredReads =
+        new UnansweredReads(
+            group.unansweredReads, () -> subscriptions.forEach(OpenSubscription::resumeIfBlocked));
   }
 
   void openSubscription(Message.Subscribe request) {
@@ -135,6 +154,11 @@ final class ConnectionSubscriptions {
   /** Thread-safe. */
   boolean hasSubscriptions() {
     return hasSubscriptions;
+  }
+
+  /** Returns whether a subscription is far behind or in a snapshot. */
+  boolean hasReplay() {
+    return subscriptions.stream().anyMatch(subscription -> subscription.cursor.isReplaying());
   }
 
   /** Adds cache effects to the subscription {@code id}, which is about to be opened. */

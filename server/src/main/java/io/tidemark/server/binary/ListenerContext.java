@@ -3,6 +3,7 @@ package io.tidemark.server.binary;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.security.Principal;
@@ -29,6 +30,7 @@ public record ListenerContext(
     boolean gainsShards,
     MemoryBudget memory,
     PacingController pacing,
+    AdmissionController admission,
     Function<String, @Nullable Principal> authenticator,
     @Nullable Function<ByteBufAllocator, SslHandler> tlsHandlerFactory,
     Supplier<Message.TopologyResult> topology) {}

@@ -189,6 +189,11 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
     if (principal.isRevoked()) {
       throw TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key has been revoked");
     }
+    checkServing();
+  }
+
+  @Override
+  public void checkServing() {
     if (!servingState.getRole().isServing()) {
       throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node is recovering");
     }

@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 /** Opens subscriptions to one shard's events. Thread-safe and non-blocking. */
 public interface EventSource {
   /**
+   * A position further behind the gate, about 3 s at full load, is that of a replaying consumer.
+   */
+  int MAX_LIVE_LAG = 4_096;
+
+  /**
    * Opens a subscription.
    *
    * @param onReadable runs on any thread when a disk replay or a snapshot has loaded events for
@@ -20,6 +25,9 @@ public interface EventSource {
   default @Nullable EffectEncoder createEffectEncoder() {
     return null;
   }
+
+  /** Throws the error that ends all subscriptions, while this source cannot serve any. */
+  default void checkServing() {}
 
   /** Returns the position up to which subscribers can receive events, or 0 if it is unknown. */
   default long getGatePosition() {

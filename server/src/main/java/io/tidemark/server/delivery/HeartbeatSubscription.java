@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds heartbeats and the conditions that end a subscription to a reader. Not thread-safe. */
 public final class HeartbeatSubscription implements ServerSubscription {
-  static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
+  public static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final EventReader reader;
   private final Runnable accessCheck;

@@ -95,7 +95,7 @@ final class ReplayCache implements BatchLoader {
       return pending.result;
     }
     Load load = addLoad(key);
-    queue.submitTask(principal, () -> runLoad(load));
+    queue.submitTask(principal, key.getFirstPosition(), () -> runLoad(load));
     return load.result;
   }
 

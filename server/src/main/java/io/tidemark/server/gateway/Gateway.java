@@ -16,6 +16,7 @@ import io.tidemark.server.admin.GatewayRegistration;
 import io.tidemark.server.admin.ProcessMetrics;
 import io.tidemark.server.admin.ServiceKeyPoller;
 import io.tidemark.server.admin.TopologyClient;
+import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
 import io.tidemark.server.binary.ListenerSettings;
@@ -65,6 +66,8 @@ public final class Gateway implements AutoCloseable {
   private final PacingController pacing =
       new PacingController(
           ListenerSettings.DEFAULTS.toPacingSettings(), System::nanoTime, registry);
+  private final AdmissionController admission =
+      AdmissionController.start(AdmissionController.QuorumState.NONE, registry);
   private final ApiKeys apiKeys;
   private final GatewayOptions options;
   private final @Nullable NodeTls tls;
@@ -82,6 +85,7 @@ public final class Gateway implements AutoCloseable {
     this.apiKeys = apiKeys;
     this.options = options;
     tls = options.tls();
+    closeActions.push(admission::close);
     ProcessMetrics.register(registry);
     ProcessMetrics.registerTopologyVersion(registry, () -> clientTopology);
   }
@@ -119,7 +123,8 @@ public final class Gateway implements AutoCloseable {
 
   private void startHttpListener(HostPort address) throws IOException {
     HttpListener listener =
-        new HttpListener(apiKeys, List.of(), HttpSettings.DEFAULTS, pacing, memory, registry);
+        new HttpListener(
+            apiKeys, List.of(), HttpSettings.DEFAULTS, pacing, admission, memory, registry);
     closeActions.push(listener::close);
     new MonitoringEndpoints(servingState, registry).addRoutes(listener.getRouter());
     listener.start(address, tls);
@@ -154,6 +159,7 @@ public final class Gateway implements AutoCloseable {
             /* gainsShards= */ true,
             memory,
             pacing,
+            admission,
             apiKeys::authenticate,
             tls == null ? null : tls::newListenerHandler,
             () -> clientTopology);

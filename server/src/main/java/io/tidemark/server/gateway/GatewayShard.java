@@ -285,6 +285,11 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   }
 
   @Override
+  public void checkServing() {
+    getLatestToken();
+  }
+
+  @Override
   public long getGatePosition() {
     Token token = recentEvents.getEndToken();
     return token == null ? 0 : token.position();

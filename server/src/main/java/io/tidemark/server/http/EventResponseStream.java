@@ -5,7 +5,6 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.server.delivery.EventSource;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,7 +61,7 @@ final class EventResponseStream implements ResponseStream {
   }
 
   static CompletableFuture<ApiResponse> createResponse(
-      ApiRequest request, EventSource events, ShardDirectory shards) {
+      ApiRequest request, HttpBackend backend, ShardDirectory shards) {
     EventsQuery query = EventsQuery.parse(request, shards);
     shards.checkServing();
     ApiResponse response =
@@ -73,7 +72,7 @@ final class EventResponseStream implements ResponseStream {
                     query,
                     writer ->
                         new HttpShardStream.Context(
-                            request, query, events, shards, writer, onReadable)));
+                            request, query, backend, shards, writer, onReadable)));
     return query.subscription().needsStartCheck()
         ? shards.getClient(request).checkStart(query.subscription()).thenApply(unused -> response)
         : response.toFuture();

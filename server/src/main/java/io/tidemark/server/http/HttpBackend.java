@@ -2,6 +2,7 @@ package io.tidemark.server.http;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.pacing.PacingController;
@@ -26,4 +27,5 @@ public record HttpBackend(
     Supplier<ClientConfig> clientConfigs,
     MemoryBudget memory,
     PacingController pacing,
+    AdmissionController admission,
     PrometheusMeterRegistry registry) {}

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.delivery.BlockCompressor;
 import io.tidemark.server.delivery.Failures;
 import io.tidemark.server.http.HttpRouter.Route;
@@ -39,6 +40,7 @@ final class HttpExchange {
       HttpRouter router,
       RequestAuthorizer authorizer,
       RequestQuotas quotas,
+      AdmissionController admission,
       MemoryBudget memory,
       BlockCompressor gzipCompressor,
       MeterRegistry registry) {}
@@ -282,7 +284,7 @@ final class HttpExchange {
         new StreamSender(
             channel,
             schedulers,
-            new StreamOutput(channel, services.memory(), gzip),
+            new StreamOutput(channel, services.memory(), gzip, this::recordSentBytes),
             principal,
             () -> createStreamHead(response, usesGzip),
             this::sendError);
@@ -309,11 +311,18 @@ final class HttpExchange {
     HttpResponse message = ResponseMessages.createComplete(response, isHeadRequest(), isKeepAlive);
     countResponse(message);
     isAnswered = true;
+    recordSentBytes(response.body().length);
     body = Unpooled.EMPTY_BUFFER;
     listener.handleResponseStarted(
         message.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)
             || message.status().equals(HttpResponseStatus.UNAUTHORIZED));
     channel.writeAndFlush(message).addListener(write -> finishResponse(write.isSuccess()));
+  }
+
+  private void recordSentBytes(long byteCount) {
+    if (principal != null) {
+      services.admission().getUsage(principal.getName()).recordSentBytes(byteCount);
+    }
   }
 
   private void countResponse(HttpResponse message) {

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.client.internal.transport.NettyTransport;
 import io.tidemark.protocol.HostPort;
+import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.delivery.DeliveryScheduler;
 import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.limit.DescriptorLimit;
@@ -53,6 +54,7 @@ public final class HttpListener implements AutoCloseable {
       List<EventSource> sources,
       HttpSettings settings,
       PacingController pacing,
+      AdmissionController admission,
       MemoryBudget memory,
       MeterRegistry registry) {
     this.sharedHeadBytes = memory.getAccount("http_heads", MAX_HEAD_BYTES);
@@ -62,6 +64,7 @@ public final class HttpListener implements AutoCloseable {
             new HttpRouter(),
             new RequestAuthorizer(apiKeys),
             new RequestQuotas(settings, memory),
+            admission,
             memory,
             GzipEncoder.createCompressor(settings.ioThreads(), registry),
             registry);

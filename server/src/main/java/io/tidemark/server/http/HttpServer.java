@@ -27,6 +27,7 @@ public final class HttpServer implements AutoCloseable {
             List.of(backend.events()),
             settings,
             backend.pacing(),
+            backend.admission(),
             backend.memory(),
             backend.registry());
     addRoutes(listener.getRouter(), backend, shards);
@@ -55,7 +56,7 @@ public final class HttpServer implements AutoCloseable {
 
   private static void addRoutes(HttpRouter router, HttpBackend backend, ShardDirectory shards) {
 
-    var reads = new ReadEndpoints(backend.reads(), shards);
+    var reads = new ReadEndpoints(backend.reads(), shards, backend.admission());
     router.addRoute(HttpMethod.POST, "/v1/read", Access.API_KEY, reads::handleRead);
     router.addRoute(
         HttpMethod.GET,
@@ -67,7 +68,7 @@ public final class HttpServer implements AutoCloseable {
         HttpMethod.GET,
         "/v1/events",
         Access.API_KEY,
-        request -> EventResponseStream.createResponse(request, backend.events(), shards));
+        request -> EventResponseStream.createResponse(request, backend, shards));
     new MonitoringEndpoints(backend.servingState(), backend.registry()).addRoutes(router);
     new OperatorEndpoints(backend.control()).addRoutes(router);
   }

@@ -10,11 +10,11 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.snapshot.EventCursors;
 import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.server.admission.AdmittedSubscription;
 import io.tidemark.server.delivery.BatchEncoder;
 import io.tidemark.server.delivery.Delivery;
 import io.tidemark.server.delivery.EventFormat;
 import io.tidemark.server.delivery.EventReader;
-import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.delivery.HeartbeatSubscription;
 import io.tidemark.server.delivery.RelaySubscription;
 import io.tidemark.server.delivery.ServerSubscription;
@@ -43,7 +43,7 @@ final class HttpShardStream implements RelaySubscription.Route, AutoCloseable {
   record Context(
       ApiRequest request,
       EventsQuery query,
-      EventSource events,
+      HttpBackend backend,
       ShardDirectory shards,
       EventLineWriter lines,
       Runnable onReadable) {}
@@ -161,7 +161,14 @@ final class HttpShardStream implements RelaySubscription.Route, AutoCloseable {
                 context.request().getPrincipal(),
                 isLocalSnapshot ? EventFormat.forBinary(isKeysOnly) : jsonFormat)
             .withSelection(context.query().subscription().getSelection());
-    return context.events().subscribe(request, context.onReadable());
+    HttpBackend backend = context.backend();
+    return backend
+        .admission()
+        .subscribe(
+            backend.events(),
+            request,
+            AdmittedSubscription.Backpressure.NONE,
+            context.onReadable());
   }
 
   /**

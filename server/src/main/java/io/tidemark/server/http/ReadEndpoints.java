@@ -10,6 +10,7 @@ import io.tidemark.protocol.json.Int64Format;
 import io.tidemark.protocol.json.ReadResultJson;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestJson;
+import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.delivery.Failures;
 import io.tidemark.server.quarantine.QuarantinedException;
 import io.tidemark.server.read.ReadService;
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Handles {@code POST /v1/read} and {@code POST /v1/wait}. Thread-safe. */
-record ReadEndpoints(ReadService reads, ShardDirectory shards) {
+record ReadEndpoints(ReadService reads, ShardDirectory shards, AdmissionController admission) {
   private static final int DEFAULT_TIMEOUT_MS = 5_000;
   private static final int LARGE_RESULT_BYTES = 128 << 10;
   static final int MAX_TIMEOUT_MS = 60_000;
@@ -112,6 +113,7 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards) {
 
   private CompletableFuture<MultiReadResult> readRows(
       ApiRequest request, Token token, List<ReadRequest> requests, Duration timeout) {
+    admission.getUsage(request.getPrincipal().getName()).admitRead(ReadRequest.countKeys(requests));
     return routeRequest(
         token.shard(),
         () ->

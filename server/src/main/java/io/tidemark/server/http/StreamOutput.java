@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ public final class StreamOutput extends OutputStream {
   }
 
   private final Channel channel;
+  private final LongConsumer sentBytesListener;
   private final MemoryAccount account;
   private final @Nullable GzipEncoder gzip;
   private final Queue<Segment> pendingSegments = new ArrayDeque<>();
@@ -56,7 +58,12 @@ public final class StreamOutput extends OutputStream {
 
   private long sentChunkCount;
 
-  StreamOutput(Channel channel, MemoryBudget memory, @Nullable GzipEncoder gzip) {
+  StreamOutput(
+      Channel channel,
+      MemoryBudget memory,
+      @Nullable GzipEncoder gzip,
+      LongConsumer sentBytesListener) {
+    this.sentBytesListener = sentBytesListener;
     this.gzip = gzip;
     this.channel = channel;
     this.account = memory.getAccount("http_streams", 3 * memory.getLargeRows().getCapacityBytes());
@@ -112,6 +119,7 @@ public final class StreamOutput extends OutputStream {
     queueOpenBuffer();
     while (!pendingSegments.isEmpty() && channel.isWritable()) {
       ByteBuf chunk = gzip == null ? takeChunk() : gzip.encodeChunk(channel.alloc(), takeChunk());
+      sentBytesListener.accept(chunk.readableBytes());
       channel.writeAndFlush(new DefaultHttpContent(chunk), channel.voidPromise());
       sentChunkCount++;
       lastSendTimeNs = System.nanoTime();

@@ -26,8 +26,13 @@ public final class RateLimiter {
   }
 
   /** Charges {@code permitCount} permits, or returns false if the bucket is overdrawn. */
-  public synchronized boolean tryAcquire(int permitCount) {
-    if (reserveDelayNs(0) > 0) {
+  public boolean tryAcquire(int permitCount) {
+    return tryAcquire(permitCount, 0);
+  }
+
+  /** Charges {@code permitCount} permits, unless the debt already exceeds {@code maxDebtNs}. */
+  public synchronized boolean tryAcquire(int permitCount, long maxDebtNs) {
+    if (reserveDelayNs(0) > maxDebtNs) {
       return false;
     }
     addDebt(permitCount);

@@ -9,6 +9,7 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.admin.AdminServices;
 import io.tidemark.server.admin.ShardMonitor;
+import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
 import io.tidemark.server.binary.ServedShard;
@@ -229,19 +230,7 @@ public final class Node implements AutoCloseable {
     Consensus consensus = membership.consensus();
     CommittedLog log = consensus.getLog();
     ApiKeys apiKeys = admin.getApiKeys();
-    SnapshotService snapshots =
-        addComponent(
-            new SnapshotService(mysql, log, watermarks, settings.snapshot(), memory, registry));
-    EventPipeline events =
-        new EventPipeline(
-            self.shard(),
-            log,
-            watermarks,
-            servingState,
-            snapshots,
-            settings.stream(),
-            memory,
-            registry);
+    EventPipeline events = createEventPipeline(log, mysql);
     var copy =
         new LocalReadService.LocalCopy(self.id(), self.shard(), log, watermarks, servingState);
     LocalReadService reads =
@@ -261,6 +250,10 @@ public final class Node implements AutoCloseable {
 
     var pacing =
         new PacingController(settings.binary().toPacingSettings(), System::nanoTime, registry);
+    AdmissionController admission =
+        addComponent(
+            AdmissionController.start(
+                new NodeQuorumState(consensus, watermarks, reads.getReader()), registry));
     ListenerContext listenerContext =
         new ListenerContext(
             self.id(),
@@ -271,6 +264,7 @@ public final class Node implements AutoCloseable {
             /* gainsShards= */ false,
             memory,
             pacing,
+            admission,
             apiKeys::authenticate,
             self.usesClientTls() ? tls::newListenerHandler : null,
             admin::getClientTopology);
@@ -287,6 +281,7 @@ public final class Node implements AutoCloseable {
             admin::getClientConfig,
             memory,
             pacing,
+            admission,
             registry);
     HttpServer httpServer = addComponent(new HttpServer(self, tls, backend, settings.http()));
     GroupEndpoints.addRoutes(httpServer);
@@ -295,6 +290,21 @@ public final class Node implements AutoCloseable {
     monitor.addTo(httpServer.getRouter());
     membership.routes().accept(httpServer.getRouter());
     httpServer.start();
+  }
+
+  private EventPipeline createEventPipeline(CommittedLog log, MysqlEndpoint mysql) {
+    SnapshotService snapshots =
+        addComponent(
+            new SnapshotService(mysql, log, watermarks, settings.snapshot(), memory, registry));
+    return new EventPipeline(
+        config.self().shard(),
+        log,
+        watermarks,
+        servingState,
+        snapshots,
+        settings.stream(),
+        memory,
+        registry);
   }
 
   private void lockDataDirectory() throws IOException {

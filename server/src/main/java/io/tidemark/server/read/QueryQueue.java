@@ -24,12 +24,6 @@ final class QueryQueue {
   /** Beyond this size, MySQL's cost per row no longer falls, and other tables wait longer. */
   private static final int MAX_BATCH_KEYS = 512;
 
-  /**
-   * The longest queue of one API key and table, per concurrent query. A longer one adds no
-   * throughput, and its requests survive garbage collections, which lengthens the pauses.
-   */
-  private static final int MAX_QUEUE_LENGTH_PER_CONNECTION = 3 * MAX_BATCH_KEYS;
-
   private record QueueId(Principal principal, QueryMode mode, Set<QueryShape> shapes) {
     static QueueId of(Principal principal, QueryMode mode, List<ReadRequest> requests) {
       return new QueueId(
@@ -79,19 +73,13 @@ final class QueryQueue {
 
   /** Returns a query that reads {@code minPosition} or later, or null if the queue is full. */
   @Nullable Query findOrAddQuery(
-      Principal principal,
-      List<ReadRequest> requests,
-      long minPosition,
-      QueryMode mode,
-      int concurrency) {
+      Principal principal, List<ReadRequest> requests, long minPosition, QueryMode mode) {
     QueryId queryId = new QueryId(requests, mode);
     Query query = joinableQueries.get(queryId);
     // A running query may have taken its snapshot before minPosition became visible.
     if (query == null || (query.isRunning && query.maxJoinPosition < minPosition)) {
       QueueId queueId = QueueId.of(principal, mode, requests);
-      Queue<Query> queue = queues.get(queueId);
-      if ((queue != null && queue.size() / concurrency >= MAX_QUEUE_LENGTH_PER_CONNECTION)
-          || !keyLimit.tryAcquire(principal, getWeight(requests))) {
+      if (!keyLimit.tryAcquire(principal, getWeight(requests))) {
         return null;
       }
       query = new Query(requests, queueId);

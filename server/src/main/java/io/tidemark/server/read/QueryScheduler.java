@@ -107,18 +107,14 @@ final class QueryScheduler {
       long minPosition,
       QueryMode mode,
       Callback callback) {
-    int concurrency = maxConcurrency.getAsInt();
     Query query;
     boolean canStartBatch;
     synchronized (this) {
-      query =
-          getLevel(mode).queue.findOrAddQuery(principal, requests, minPosition, mode, concurrency);
+      query = getLevel(mode).queue.findOrAddQuery(principal, requests, minPosition, mode);
       if (query == null) {
         throw TidemarkException.of(
             ErrorCode.OVERLOADED,
-            "uncached reads of API key '"
-                + principal
-                + "' exceed what query_concurrency and max_queued_keys allow");
+            "uncached reads of API key '" + principal + "' exceed its share of max_queued_keys");
       }
       query.callbacks.add(callback);
       canStartBatch = selectLevel() != null;

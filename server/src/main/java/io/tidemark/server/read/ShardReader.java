@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardReader {
   /** On a primary, a key that needs a query counts as this many cached keys. */
   private static final int UNCACHED_KEY_WEIGHT = 10;
+
+  /** A primary in debt sends no events, so only the read-backs that are under way add to it. */
+  private static final long MAX_PRIMARY_DEBT_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
   final ReadSettings settings;
   final LongSupplier clockNs;
@@ -171,8 +175,14 @@ public final class ShardReader {
     }
   }
 
+  /** Returns how long the reads on a primary have overdrawn their rate; 0 on another copy. */
+  public long getPrimaryDebtNs() {
+    return copy.getRole() == NodeRole.PRIMARY ? primaryLimiter.reserveDelayNs(0) : 0;
+  }
+
   private void limitPrimaryLoad(int weight) {
-    if (copy.getRole() == NodeRole.PRIMARY && !primaryLimiter.tryAcquire(weight)) {
+    if (copy.getRole() == NodeRole.PRIMARY
+        && !primaryLimiter.tryAcquire(weight, MAX_PRIMARY_DEBT_NS)) {
       throw TidemarkException.of(
           ErrorCode.OVERLOADED,
           "reads on the primary exceed primary_keys_per_second=" + settings.primaryKeysPerSecond());

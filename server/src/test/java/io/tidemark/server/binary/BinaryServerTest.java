@@ -26,6 +26,7 @@ import io.tidemark.protocol.wire.Message;
 import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestCodec;
+import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.binary.RawClient.Response;
 import io.tidemark.server.delivery.BatchEncoder;
 import io.tidemark.server.delivery.Delivery;
@@ -144,11 +145,26 @@ class BinaryServerTest {
             /* gainsShards= */ false,
             new MemoryBudget(shard.registry),
             new PacingController(settings.toPacingSettings(), System::nanoTime, shard.registry),
+            AdmissionController.start(createQuorumState(shard), shard.registry),
             principals::get,
             null,
             () -> Message.TopologyResult.EMPTY),
         settings,
         shard.registry);
+  }
+
+  private static AdmissionController.QuorumState createQuorumState(TestShard shard) {
+    return new AdmissionController.QuorumState() {
+      @Override
+      public long getPeerRoundTripNs() {
+        return -1;
+      }
+
+      @Override
+      public long getReadDebtNs() {
+        return shard.reader.getPrimaryDebtNs();
+      }
+    };
   }
 
   @AfterEach

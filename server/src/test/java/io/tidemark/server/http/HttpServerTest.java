@@ -11,6 +11,7 @@ import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.binary.ListenerSettings;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeSpec;
@@ -278,6 +279,7 @@ class HttpServerTest {
                 new MemoryBudget(registry),
                 new PacingController(
                     ListenerSettings.DEFAULTS.toPacingSettings(), System::nanoTime, registry),
+                AdmissionController.start(AdmissionController.QuorumState.NONE, registry),
                 registry),
             settings);
     HttpRouter router = server.getRouter();

@@ -208,8 +208,11 @@ final class NodeLink implements Connection.Listener {
     if (role == NodeRole.PRIMARY) {
       return isSilent ? NodeState.UNUSABLE : NodeState.PRIMARY;
     }
-    if (!role.isServing() || isUnresponsive) {
-      return NodeState.UNUSABLE;
+    if (!role.isServing()) {
+      return isSilent ? NodeState.UNUSABLE : NodeState.RECOVERING;
+    }
+    if (isUnresponsive) {
+      return NodeState.UNRESPONSIVE;
     }
     return isSilent ? NodeState.STALLED : NodeState.REPLICA;
   }

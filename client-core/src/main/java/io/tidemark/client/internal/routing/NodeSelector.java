@@ -25,7 +25,11 @@ public final class NodeSelector {
 
     /** A replica that is briefly silent, or a node that refuses connections as overloaded. */
     STALLED,
-    UNUSABLE
+    UNUSABLE,
+    /** A replica whose connection is open, but that has been silent for several seconds. */
+    UNRESPONSIVE,
+    /** A node that responds, but does not serve. */
+    RECOVERING
   }
 
   private final int[] preferenceOrder;
@@ -33,6 +37,8 @@ public final class NodeSelector {
   private int replicaMask;
   private int primaryMask;
   private int stalledMask;
+  private int unresponsiveMask;
+  private int recoveringMask;
   private int laggingMask;
   private int slowMask;
   private int lowerTierMask;
@@ -112,6 +118,11 @@ public final class NodeSelector {
   /** Returns whether a replica outside {@code failedMask} serves or is expected to serve soon. */
   boolean hasReplica(int failedMask) {
     int pendingMask = stalledMask | firstConnectMask;
+    // A primary needs one follower. If no other responds, that is an unresponsive one: slow, not
+    // down.
+    if (primaryMask != 0 && (replicaMask | recoveringMask) == 0) {
+      pendingMask |= unresponsiveMask;
+    }
     return ((replicaMask & ~failedMask) | pendingMask) != 0;
   }
 
@@ -120,6 +131,8 @@ public final class NodeSelector {
     replicaMask = setBit(replicaMask, node, state == NodeState.REPLICA);
     primaryMask = setBit(primaryMask, node, state == NodeState.PRIMARY);
     stalledMask = setBit(stalledMask, node, state == NodeState.STALLED);
+    unresponsiveMask = setBit(unresponsiveMask, node, state == NodeState.UNRESPONSIVE);
+    recoveringMask = setBit(recoveringMask, node, state == NodeState.RECOVERING);
     if (!hasNode(primaryMask, primaryNode)) {
       primaryNode = findPreferred(primaryMask);
     }

@@ -72,6 +72,20 @@ class NodeSelectorTest {
     assertThat(selector.getActiveNode()).isZero();
   }
 
+  @Example
+  void usesThePrimaryForUnresponsiveReplicasOnlyIfAnotherNodeCanBeItsFollower() {
+    NodeSelector selector = createSelector(new Random(1));
+
+    selector.setState(1, NodeState.UNRESPONSIVE);
+    selector.setState(2, NodeState.UNRESPONSIVE);
+    assertThat(selector.getActiveNode()).isEqualTo(NodeSelector.NO_NODE);
+    selector.setState(2, NodeState.UNUSABLE);
+    assertThat(selector.getActiveNode()).isEqualTo(NodeSelector.NO_NODE);
+
+    selector.setState(2, NodeState.RECOVERING);
+    assertThat(selector.getActiveNode()).isZero();
+  }
+
   @Property(seed = "1")
   void activeNodeIsInTheBestClassOfNodes(@ForAll Random random) {
     NodeSelector selector = createSelector(random);

@@ -1,0 +1,139 @@
+package io.tidemark.server.admission;
+
+import static io.tidemark.server.admission.OverloadSimulation.LIVE_RATE;
+import static io.tidemark.server.admission.OverloadSimulation.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.server.admission.OverloadSimulation.Result;
+import io.tidemark.server.admission.OverloadSimulation.Subscriber;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All times are simulated. */
+class AdmissionControllerTest {
+  private static final int FAR_BEHIND = 50_000_000;
+  private static final int LIVE_LAG = 10;
+
+  private OverloadSimulation simulation = new OverloadSimulation(1);
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.5, 0.9})
+  void keepsAnOverloadedLinkBusyAndItsQueueShortAndThenRecovers(double capacityFraction) {
+    List<Subscriber> subscribers = simulation.addSubscribers(150, "key", 0);
+    simulation.runSeconds(5);
+
+    simulation.linkRate = capacityFraction * 150 * LIVE_RATE;
+    simulation.runSeconds(capacityFraction < 0.5 ? 20 : 10);
+    Result overloaded = simulation.runSeconds(50);
+
+    assertThat(overloaded.receivedRate()).isGreaterThan(0.9 * simulation.linkRate);
+    assertThat(overloaded.getDelayMs(0.5)).isLessThan(5);
+    assertThat(overloaded.getDelayMs(0.95)).isLessThan(OverloadSimulation.LINK_QUEUE_MS / 4.0);
+    assertThat(subscribers).allMatch(subscriber -> subscriber.maxSilenceNs < 10_000 * MS);
+
+    simulation.linkRate = 4 * 150 * LIVE_RATE;
+    simulation.runSeconds(35);
+
+    assertThat(subscribers).allMatch(subscriber -> subscriber.getLag() < LIVE_LAG);
+    assertThat(simulation.controller.scheduler.isLimited()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void servesLiveConsumersThenReplaysThenSnapshots(boolean isNode) {
+    simulation.hasPeers = isNode;
+    simulation.linkRate = 200 * LIVE_RATE;
+    List<Subscriber> live = simulation.addSubscribers(100, "live", 0);
+    simulation.runSeconds(5);
+    Subscriber snapshot = simulation.addSnapshot("snapshot");
+    List<Subscriber> replays = simulation.addSubscribers(20, "replay", FAR_BEHIND);
+    simulation.runSeconds(10);
+    long replayedCount = -countEvents(replays);
+    long scannedCount = -snapshot.eventCount;
+
+    Result result = simulation.runSeconds(30);
+
+    replayedCount += countEvents(replays);
+    scannedCount += snapshot.eventCount;
+    assertThat(live).allMatch(subscriber -> subscriber.getLag() < LIVE_LAG);
+    assertThat(result.receivedRate()).isGreaterThan(0.9 * simulation.linkRate);
+    assertThat(result.getDelayMs(0.95)).isLessThan(OverloadSimulation.LINK_QUEUE_MS / 4.0);
+    assertThat(scannedCount).isBetween(replayedCount / 10, replayedCount / 5);
+  }
+
+  @Test
+  void givesAKeyWithOneReplayAShareBesideAKeyWithMany() {
+    simulation.linkRate = 100 * LIVE_RATE;
+    simulation.runSeconds(2);
+    List<Subscriber> many = simulation.addSubscribers(50, "many", FAR_BEHIND);
+    List<Subscriber> one = simulation.addSubscribers(1, "one", FAR_BEHIND / 2);
+
+    simulation.runSeconds(40);
+
+    assertThat(countEvents(one)).isGreaterThan(countEvents(many) / 6);
+  }
+
+  @Test
+  void limitsEvenLiveConsumersOnAPrimary() {
+    simulation.isPrimary = true;
+    simulation.addSubscribers(150, "key", 0);
+    simulation.runSeconds(5);
+
+    simulation.linkRate = 0.9 * 150 * LIVE_RATE;
+    Result result = simulation.runSeconds(4);
+
+    assertThat(result.getDelayMs(0.99)).isLessThan(OverloadSimulation.LINK_QUEUE_MS / 2.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void neverDelaysLiveConsumersOfANoisyMachine(long seed) {
+    simulation = new OverloadSimulation(seed);
+    List<Subscriber> subscribers = simulation.addSubscribers(20, "key", 0);
+
+    for (int second = 0; second < 40; second++) {
+      long delayNs = simulation.random.nextInt(3) == 0 ? 200 * MS : MS;
+      simulation.foreignDelayNs = () -> delayNs;
+      simulation.runSeconds(1);
+      assertThat(subscribers).allMatch(subscriber -> subscriber.getLag() < LIVE_LAG);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2, 0.5, 1})
+  void keepsMostOfTheThroughputUnderADelayWithAnotherCause(double delayedFraction) {
+    simulation.linkRate = 100 * LIVE_RATE;
+    simulation.runSeconds(2);
+    simulation.foreignDelayNs =
+        () ->
+            (simulation.random.nextDouble() < delayedFraction
+                    ? 5 + simulation.random.nextInt(20)
+                    : 1)
+                * MS;
+    simulation.addSubscribers(20, "key", FAR_BEHIND);
+
+    Result result = simulation.runSeconds(60);
+
+    assertThat(result.receivedRate()).isGreaterThan(0.75 * simulation.linkRate);
+  }
+
+  @Test
+  void ignoresTheDelayOfOneSlowLiveConsumer() {
+    simulation.linkRate = 100 * LIVE_RATE;
+    Subscriber slow = simulation.addSubscribers(1, "slow", 0).get(0);
+    simulation.runSeconds(2);
+    simulation.addSubscribers(20, "key", FAR_BEHIND);
+    simulation.runSeconds(10);
+
+    slow.ownDelayNs = 300 * MS;
+    Result result = simulation.runSeconds(10);
+
+    assertThat(result.receivedRate()).isGreaterThan(0.9 * simulation.linkRate);
+  }
+
+  private static long countEvents(List<Subscriber> subscribers) {
+    return subscribers.stream().mapToLong(subscriber -> subscriber.eventCount).sum();
+  }
+}
