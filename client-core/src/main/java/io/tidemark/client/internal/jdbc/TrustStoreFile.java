@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class TrustStoreFile implements AutoCloseable {
   /** The format requires a password, but the store holds only public certificates. */
   private static final String PASSWORD = "tidemark";
+
+  /**
+   * Connector/J loads the file for each connection, and all writers reconnect after a failover. The
+   * key derivations of PKCS12 take 4 to 8 ms of CPU each time, and JKS has none.
+   */
+  private static final String TYPE = "JKS";
 
   private @Nullable Path file;
   private @Nullable String storedAuthorities;
@@ -40,7 +47,7 @@ final class TrustStoreFile implements AutoCloseable {
     }
     return Map.of(
         "trustCertificateKeyStoreUrl", file.toUri().toString(),
-        "trustCertificateKeyStoreType", KeyStore.getDefaultType(),
+        "trustCertificateKeyStoreType", TYPE,
         "trustCertificateKeyStorePassword", PASSWORD);
   }
 
@@ -52,7 +59,12 @@ final class TrustStoreFile implements AutoCloseable {
     }
   }
 
-  private Path writeFile(KeyStore trustStore) throws IOException, GeneralSecurityException {
+  private Path writeFile(KeyStore authorities) throws IOException, GeneralSecurityException {
+    KeyStore trustStore = KeyStore.getInstance(TYPE);
+    trustStore.load(null, null);
+    for (String alias : Collections.list(authorities.aliases())) {
+      trustStore.setCertificateEntry(alias, authorities.getCertificate(alias));
+    }
     Path newFile = Files.createTempFile("tidemark-trust-store", null);
     try {
       try (OutputStream output = Files.newOutputStream(newFile)) {
