@@ -36,10 +36,24 @@ final class WriterConnection implements AutoCloseable {
     return connection;
   }
 
+  boolean tryOpenConnection() {
+    try {
+      openConnection();
+      return true;
+    } catch (SQLException | RuntimeException e) {
+      LOGGER.debug("Cannot connect to the primary", e);
+      return false;
+    }
+  }
+
+  /** Refuses {@code transaction} unless the connection is open. */
   WriteOutcome sendTransaction(Transaction transaction) {
     boolean isSent = false;
     try {
-      Connection current = openConnection();
+      Connection current = connection;
+      if (current == null || current.isClosed()) {
+        return WriteOutcome.REFUSED;
+      }
       isSent = true;
       transaction.execute(current);
       return WriteOutcome.ACKNOWLEDGED;
