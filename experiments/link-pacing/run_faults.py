@@ -30,6 +30,12 @@ class Shard:
         self.directory = directory
         self.launcher = arguments.launchers[0]
         self.java_options = arguments.java_options
+        if arguments.cores:
+            arguments.launchers = [
+                write_pinned_launcher(directory / f"launcher-{index}", self.launcher, cores)
+                for index, cores in enumerate(arguments.cores)
+            ]
+            self.launcher = arguments.launchers[3]
         self.nodes = run_shard.start_nodes(stack, directory, arguments)
         self.client_option = ["--client-config", f"{directory}/cluster/client.json"]
         status = json.loads(subprocess.check_output(self.get_command("status", "--json")))
@@ -41,10 +47,12 @@ class Shard:
 
     def list_pids(self, host: int) -> list[int]:
         pid = self.nodes[host].pid
-        children = " ".join(path.read_text() for path in Path(f"/proc/{pid}").glob("task/*/children"))
-        return [pid, *map(int, children.split())]
+        paths = Path(f"/proc/{pid}").glob("task/*/children")
+        return [pid, *(int(child) for path in paths for child in path.read_text().split())]
 
     def start_node(self, host: int) -> None:
+        """Starts the node again once it has ended."""
+        self.nodes[host].wait()
         self.nodes[host] = run_shard.start_process(
             self.stack,
             " ".join(map(str, self.nodes[host].args)),  # type: ignore[arg-type]
@@ -52,11 +60,19 @@ class Shard:
             TIDEMARK_NODE_JAVA_OPTS=f"-Xmx2g {self.java_options}",
         )
 
+    def run_rolling_restart(self) -> None:
+        for host, node_id in enumerate(run_shard.NODE_IDS):
+            (self.directory / f"{node_id}.pid").write_text(str(self.nodes[host].pid))
+            threading.Thread(target=self.start_node, args=(host,), daemon=True).start()
+        script = f"date +%M:%S.%3N >&2; kill $(cat {self.directory}/{{node}}.pid)"
+        subprocess.run([*self.get_command("rolling-restart"), "--", "sh", "-c", script])
+
     def run_step(self, start_s: float, step: str) -> None:
         """Runs SECOND:FAULT:NODE[:SECONDS[:SHARE]]. Node 0 is the first primary.
 
         `freeze` stops the node and its MySQL, and then kills and restarts them. `stall` stops them
         for SHARE of the time. `restart` sends SIGTERM. `switchover` makes the node the primary.
+        `rolling-restart` runs that command, and ignores NODE.
         """
         second, fault, node, *options = step.split(":")
         host = self.hosts[int(node)]
@@ -76,12 +92,19 @@ class Shard:
                 time.sleep(STALL_PERIOD_S * float(options[1]))
                 send_signal(pids, signal.SIGCONT)
                 time.sleep(STALL_PERIOD_S * (1 - float(options[1])))
+        elif fault == "rolling-restart":
+            self.run_rolling_restart()
         else:
             target = ["--shard", "0", "--to", run_shard.NODE_IDS[host]]
             subprocess.run(self.get_command("switchover", *target))
         if fault in ("freeze", "restart"):
-            self.nodes[host].wait()
             self.start_node(host)
+
+
+def write_pinned_launcher(path: Path, launcher: str, cores: str) -> str:
+    path.write_text(f'#!/bin/sh\nexec taskset -c {cores} {launcher} "$@"\n')
+    path.chmod(0o755)
+    return str(path)
 
 
 def send_signal(pids: list[int], number: signal.Signals) -> None:
@@ -120,13 +143,16 @@ def print_report(report: dict[str, Any], samples: list[dict[int, str]]) -> None:
             if second["p99"] > 2 * baseline_ms
         ]
         print(f"{name} p99 {baseline_ms:.0f} at first, and above twice that in", *slow_seconds)
-    print("wrong", report["wrong_count"], report["counts"])
+    print("median commit p50", statistics.median(second["p50"] for second in commits))
+    counts = {name: count for name, count in report["counts"].items() if count}
+    print("wrong", report["wrong_count"], counts)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data-directory", type=Path, required=True, help="is deleted and created")
     parser.add_argument("--launchers", nargs=1, required=True, help="bin/tidemark")
+    parser.add_argument("--cores", nargs=4, help="the core lists of the three nodes and of bench")
     parser.add_argument("--bench-options", default="--rate 1458 --consumers 6")
     parser.add_argument("--links", default="abcd.delay_us=600 abcd.jitter_us=150")
     parser.add_argument("--java-options", default="")
@@ -153,7 +179,8 @@ def main() -> None:
             + f" --duration {arguments.duration_s}s {arguments.bench_options}",
             directory / "bench.json",
         )
-        while bench.poll() is None and "Starting the load" not in (directory / "bench.err").read_text():
+        bench_log = directory / "bench.err"
+        while bench.poll() is None and "Starting the load" not in bench_log.read_text():
             time.sleep(0.02)
         start_s = time.monotonic() + arguments.warmup_s + 0.5
         samples: list[dict[int, str]] = [{} for _ in shard.hosts]

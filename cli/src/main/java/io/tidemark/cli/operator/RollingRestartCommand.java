@@ -7,19 +7,25 @@ import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
 import io.tidemark.cli.support.StatusReport;
+import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.testkit.load.Tasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +35,7 @@ import picocli.CommandLine.Parameters;
 /** The {@code rolling-restart} command. Not thread-safe. */
 @Command(
     name = "rolling-restart",
-    description = "Restart one node at a time, replicas first, while every shard keeps serving.",
+    description = "Restart each shard's nodes in turn, replicas first, while it keeps serving.",
     footer =
         "%nExample: tidemark rolling-restart -- ssh {host} sudo systemctl restart tidemark@{node}")
 public final class RollingRestartCommand extends BaseCommand {
@@ -46,14 +52,24 @@ public final class RollingRestartCommand extends BaseCommand {
           "How long one node may take to serve again, or to catch up. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
+  @Option(
+      names = "--parallel",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "How many shards restart at once. Default: ${DEFAULT-VALUE}.")
+  private int parallelCount;
+
   @Parameters(
       paramLabel = "COMMAND",
       description =
           "The command that restarts the node {node} on {host}. A local cluster needs none.")
   private final List<String> commandTemplate = new ArrayList<>();
 
+  private final Queue<Exception> failures = new ConcurrentLinkedQueue<>();
+
   @Override
   protected void run() throws IOException, InterruptedException {
+    checkUsage(parallelCount > 0, "--parallel must be positive, but is " + parallelCount);
     AdminClient client = new AdminClient(clientConfig.load());
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     checkUsage(
@@ -62,30 +78,89 @@ public final class RollingRestartCommand extends BaseCommand {
     if (shards.isEmpty()) {
       client.getConfig().shards().forEach(shard -> shards.add(shard.shard()));
     }
-    for (int shard : shards) {
-      Set<String> restartedIds = new HashSet<>();
-      for (NodeStatus node = findNextNode(client, shard, restartedIds);
-          node != null;
-          node = findNextNode(client, shard, restartedIds)) {
-        if (node.role() == NodeRole.PRIMARY) {
-          waitForRepairs(client, node);
-        }
-        checkHealthy(client, shard, "before the restart of " + node.id());
-        waitForCurrentPeers(client, node);
-        // After a failover or a restart during these waits, the choice and the checks are outdated.
-        NodeStatus current = client.fetchStatus(node.id());
-        if (current.role() == node.role() && Objects.equals(current.pid(), node.pid())) {
-          if (current.role() == NodeRole.PRIMARY && !cannotRepair(current)) {
-            new PrimaryHandover(client, node.id(), this::printProgress).movePrimaryRole(timeout);
-          }
-          printProgress("Restarting " + node.id() + " ...");
-          restartNode(node, directory);
-          waitForNewProcess(client, node);
-          restartedIds.add(node.id());
-        }
+    Queue<Integer> remainingShards = new ConcurrentLinkedQueue<>(new LinkedHashSet<>(shards));
+    Tasks.runInParallel(
+        Collections.nCopies(Math.min(parallelCount, shards.size()), remainingShards),
+        queue -> restartShards(client, directory, queue));
+    if (!failures.isEmpty()) {
+      failures.stream().skip(1).forEach(failure -> printProgress("Also: " + failure.getMessage()));
+      Exception first = failures.element();
+      if (first instanceof IOException checked) {
+        throw checked;
       }
-      printResult("Restarted shard " + shard);
+      throw (RuntimeException) first;
     }
+  }
+
+  /** After a failure in any shard, a running restart completes and no further one starts. */
+  private void restartShards(AdminClient client, ClusterDirectory directory, Queue<Integer> queue)
+      throws InterruptedException {
+    try {
+      for (Integer shard = queue.poll(); shard != null; shard = queue.poll()) {
+        restartObservers(client, directory, shard);
+        restartVoters(client, directory, shard);
+      }
+    } catch (IOException | RuntimeException e) {
+      failures.add(e);
+    }
+  }
+
+  private void restartObservers(AdminClient client, ClusterDirectory directory, int shard)
+      throws IOException, InterruptedException {
+    for (ClientConfig.Node observer : client.getConfig().getNodes(shard)) {
+      if (!observer.isObserver() || !failures.isEmpty()) {
+        continue;
+      }
+      NodeStatus node = client.fetchStatus(observer.id());
+      if (node.role() == NodeRole.DOWN) {
+        printProgress("Skipping the observer " + node.id() + ", which is down");
+        continue;
+      }
+      restartNode(client, node, directory);
+      if (!Polling.waitUntil(timeout, () -> client.fetchStatus(node.id()).role().isServing())) {
+        throw new CommandException(
+            "stopped, because the observer " + node.id() + " does not serve after its restart");
+      }
+    }
+  }
+
+  private void restartVoters(AdminClient client, ClusterDirectory directory, int shard)
+      throws IOException, InterruptedException {
+    Set<String> restartedIds = new HashSet<>();
+    while (failures.isEmpty()) {
+      NodeStatus node = findNextNode(client, shard, restartedIds);
+      if (node == null) {
+        printResult("Restarted shard " + shard);
+        return;
+      }
+      if (node.role() == NodeRole.PRIMARY) {
+        waitForRepairs(client, node);
+      }
+      checkHealthy(client, shard, "before the restart of " + node.id());
+      waitForCurrentPeers(client, node);
+      // After a failover or a restart during these waits, the choice and the checks are outdated.
+      NodeStatus current = client.fetchStatus(node.id());
+      if (current.role() == node.role()
+          && Objects.equals(current.pid(), node.pid())
+          && failures.isEmpty()) {
+        if (current.role() == NodeRole.PRIMARY && !cannotRepair(current)) {
+          new PrimaryHandover(client, node.id(), this::printProgress).movePrimaryRole(timeout);
+        }
+        restartNode(client, node, directory);
+        if (!Polling.waitUntil(
+            timeout, () -> StatusReport.isHealthy(client.fetchStatuses(shard)))) {
+          checkHealthy(client, shard, "after the restart of " + node.id());
+        }
+        restartedIds.add(node.id());
+      }
+    }
+  }
+
+  private void restartNode(AdminClient client, NodeStatus node, ClusterDirectory directory)
+      throws IOException, InterruptedException {
+    printProgress("Restarting " + node.id() + " ...");
+    runRestartCommand(node, directory);
+    waitForNewProcess(client, node);
   }
 
   /** Returns the current status of a node that has yet to restart, preferably of a replica. */
@@ -97,7 +172,7 @@ public final class RollingRestartCommand extends BaseCommand {
         .orElse(null);
   }
 
-  private void restartNode(NodeStatus node, ClusterDirectory directory)
+  private void runRestartCommand(NodeStatus node, ClusterDirectory directory)
       throws IOException, InterruptedException {
     if (commandTemplate.isEmpty()) {
       LocalCluster cluster = LocalCluster.open(directory.path());
@@ -127,10 +202,6 @@ public final class RollingRestartCommand extends BaseCommand {
         };
     if (!Polling.waitUntil(timeout, hasRestarted)) {
       throw new CommandException("node " + previous.id() + " still has the pid " + previous.pid());
-    }
-    if (!Polling.waitUntil(
-        timeout, () -> StatusReport.isHealthy(client.fetchStatuses(previous.shard())))) {
-      checkHealthy(client, previous.shard(), "after the restart of " + previous.id());
     }
   }
 
