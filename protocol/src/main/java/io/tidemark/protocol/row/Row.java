@@ -66,6 +66,10 @@ public final class Row extends EncodedValues {
     return schema;
   }
 
+  @Nullable RowDelta getDelta() {
+    return delta;
+  }
+
   @Override
   byte[] loadArray() {
     return Objects.requireNonNull(delta).getRowBytes();

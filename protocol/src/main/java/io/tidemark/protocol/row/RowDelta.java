@@ -38,6 +38,11 @@ public final class RowDelta {
 
   /** Returns the edits that turn {@code base} into {@code row}, which has the same columns. */
   public static byte[] encodeEdits(Row base, Row row) {
+    RowDelta delta = row.getDelta();
+    byte[] receivedEdits = delta == null ? null : delta.copyEdits(base);
+    if (receivedEdits != null) {
+      return receivedEdits;
+    }
     Encoder encoder = new Encoder(base, row);
     ValueReader baseValues = base.openReader();
     ValueReader rowValues = row.openReader();
@@ -75,6 +80,14 @@ public final class RowDelta {
   byte[] getRowBytes() {
     byte[] bytes = rowBytes;
     return bytes != null ? bytes : rebuildRow();
+  }
+
+  /** Returns the edits, or null unless they still refer to {@code expectedBase}. */
+  @SuppressWarnings("ReferenceEquality") // Comparing the bytes would cost as much as encoding.
+  private synchronized byte @Nullable [] copyEdits(Row expectedBase) {
+    return base != expectedBase
+        ? null
+        : Arrays.copyOfRange(expectedBase.getArray(), editsOffset, editsOffset + editsLength);
   }
 
   private synchronized byte[] rebuildRow() {

@@ -51,7 +51,8 @@ public final class CompactEventCodec {
   private long uuidHighBits;
   private long uuidLowBits;
 
-  CompactEventCodec(long historyId, int shard, SchemaLookup schemas) {
+  /** Creates a decoder, which asks {@code schemas} only when the fingerprint changes. */
+  public CompactEventCodec(long historyId, int shard, SchemaLookup schemas) {
     this.historyId = historyId;
     this.shard = shard;
     this.schemas = schemas;
@@ -75,13 +76,17 @@ public final class CompactEventCodec {
     output.setByte(flagsIndex, COMPACT_MARKER | flags | operationBits);
   }
 
-  /** Returns whether the next event of {@code frame} has this form. */
-  static boolean isCompact(ByteBuf frame) {
-    return (frame.getByte(frame.readerIndex()) & COMPACT_MARKER) != 0;
+  /**
+   * Decodes the next event of {@code frame}, an unpooled heap buffer whose array it shares. The
+   * event can have either form.
+   */
+  public ChangeEvent readEvent(ByteBuf frame) {
+    return (frame.getByte(frame.readerIndex()) & COMPACT_MARKER) != 0
+        ? readCompactEvent(frame)
+        : EventCodec.readEvent(frame, historyId, shard, schemas);
   }
 
-  /** Decodes the next event of {@code frame}, an unpooled heap buffer whose array it shares. */
-  ChangeEvent readEvent(ByteBuf frame) {
+  private ChangeEvent readCompactEvent(ByteBuf frame) {
     Fields.openReadableBytes(input, frame);
     int flags = input.readByte();
     Operation operation = Operation.fromWireId((flags & OPERATION_MASK) + 1);

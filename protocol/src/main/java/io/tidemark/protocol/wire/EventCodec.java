@@ -150,10 +150,7 @@ public final class EventCodec {
       List<ChangeEvent> events = new ArrayList<>();
       var compact = new CompactEventCodec(resumeToken.historyId(), resumeToken.shard(), schemas);
       while (frame.isReadable()) {
-        ChangeEvent event =
-            CompactEventCodec.isCompact(frame)
-                ? compact.readEvent(frame)
-                : readEvent(frame, resumeToken.historyId(), resumeToken.shard(), schemas);
+        ChangeEvent event = compact.readEvent(frame);
         attachOrigin(event);
         events.add(
             event.isDeterminedCascade() && parentTables.hasNext()

@@ -53,7 +53,7 @@ public final class BatchCache {
 
     /**
      * Returns the batch that continues after {@code token}, or null. The first caller that needs
-     * another format transcodes the binary batch.
+     * another format transcodes the batch of the source format.
      */
     public @Nullable EncodedBatch findBatch(Token token) {
       Entry entry = lastEntry;
@@ -63,7 +63,7 @@ public final class BatchCache {
       if (entry == null || entry.batch == null || !entry.coversToken(token)) {
         entry = findEntry(token, format);
       }
-      if (entry == null && !format.equals(EventFormat.BINARY)) {
+      if (entry == null && !format.equals(sourceFormat)) {
         entry = transcodeEntry(token, format);
       }
       if (entry == null) {
@@ -74,6 +74,7 @@ public final class BatchCache {
     }
   }
 
+  private final EventFormat sourceFormat;
   private final long capacityBytes;
   private final Consumer<EncodedBatch> evictionListener;
   private final BatchIndexCache batchIndexes;
@@ -86,10 +87,21 @@ public final class BatchCache {
     this(capacityBytes, batch -> {});
   }
 
+  /** Creates a cache that derives the other formats from {@code sourceFormat}, not from binary. */
+  public BatchCache(long capacityBytes, EventFormat sourceFormat) {
+    this(capacityBytes, sourceFormat, batch -> {});
+  }
+
   /**
    * Creates a cache that passes each added batch to {@code evictionListener} once, under its lock.
    */
   BatchCache(long capacityBytes, Consumer<EncodedBatch> evictionListener) {
+    this(capacityBytes, EventFormat.BINARY, evictionListener);
+  }
+
+  private BatchCache(
+      long capacityBytes, EventFormat sourceFormat, Consumer<EncodedBatch> evictionListener) {
+    this.sourceFormat = sourceFormat;
     this.capacityBytes = capacityBytes;
     this.evictionListener = evictionListener;
     this.batchIndexes = new BatchIndexCache(capacityBytes / 2);
@@ -102,6 +114,22 @@ public final class BatchCache {
   /** Adds {@code batch}, which has all events between {@code startToken} and its end token. */
   public void addBatch(Token startToken, EventFormat format, EncodedBatch batch) {
     addEntry(new Entry(startToken, format, batch));
+  }
+
+  /** Replaces the source format's batches after {@code startToken} by {@code merged}. */
+  public synchronized void replaceBatches(Token startToken, EncodedBatch merged) {
+    evictRange(getIndex(sourceFormat), startToken, merged.getEndToken());
+    addBatch(startToken, sourceFormat, merged);
+  }
+
+  /** Evicts the transcoded batches that end after {@code startToken} and up to {@code endToken}. */
+  public synchronized void evictTranscoded(Token startToken, Token endToken) {
+    indexesByFormat.forEach(
+        (format, index) -> {
+          if (!format.equals(sourceFormat)) {
+            evictRange(index, startToken, endToken);
+          }
+        });
   }
 
   /** Evicts the batches that match {@code predicate}. */
@@ -138,6 +166,10 @@ public final class BatchCache {
     return batchIndexes;
   }
 
+  EventFormat getSourceFormat() {
+    return sourceFormat;
+  }
+
   long getCapacityBytes() {
     return capacityBytes;
   }
@@ -157,16 +189,16 @@ public final class BatchCache {
   }
 
   private @Nullable Entry transcodeEntry(Token token, EventFormat format) {
-    Entry source = findEntry(token, EventFormat.BINARY);
+    Entry source = findEntry(token, sourceFormat);
     if (source == null) {
       return null;
     }
     // Encoding JSON under the cache's lock would delay all other subscribers.
     synchronized (source) {
       Entry entry = findEntry(token, format);
-      EncodedBatch binary = source.batch;
-      if (entry == null && binary != null) {
-        entry = new Entry(source.startToken, format, binary.transcode(format));
+      EncodedBatch batch = source.batch;
+      if (entry == null && batch != null) {
+        entry = new Entry(source.startToken, format, batch.transcode(format));
         addEntry(entry);
       }
       return entry;
@@ -194,6 +226,10 @@ public final class BatchCache {
     while (retainedBytes > capacityBytes && entriesByAge.size() > 1) {
       evictEntry(getOldestEntry());
     }
+  }
+
+  private void evictRange(NavigableMap<Token, Entry> index, Token startToken, Token endToken) {
+    List.copyOf(index.subMap(startToken, false, endToken, true).values()).forEach(this::evictEntry);
   }
 
   private void evictEntry(Entry entry) {

@@ -58,7 +58,8 @@ public final class BatchReader {
       StreamRequest request,
       Token afterToken,
       Runnable onReadable) {
-    this.sourceFormat = request.selection() == null ? request.format() : EventFormat.BINARY;
+    this.sourceFormat =
+        request.selection() == null ? request.format() : liveBatches.getSourceFormat();
     this.liveBatches = liveBatches.openCursor(sourceFormat);
     this.replayLoader = replayLoader;
     this.largeTransactions = largeTransactions;

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.protocol.wire.CompactEventCodec;
 import io.tidemark.protocol.wire.EventCodec;
 import io.tidemark.server.log.LogWriter;
 import java.util.ArrayList;
@@ -42,6 +43,10 @@ public final class EncodedBatch {
           && table.equals(other.table)
           && Objects.equals(schema, other.schema)
           && hasCommonKeyCollations() == other.hasCommonKeyCollations();
+    }
+
+    EventHeader withEndOffset(int newEndOffset) {
+      return new EventHeader(position, index, newEndOffset, table, schema, scope, restriction);
     }
 
     private boolean hasCommonKeyCollations() {
@@ -102,6 +107,31 @@ public final class EncodedBatch {
     return largeTransaction;
   }
 
+  /** Returns one batch with the events of {@code batches}, which are consecutive and mergeable. */
+  public static EncodedBatch mergeBatches(List<EncodedBatch> batches) {
+    var data = new byte[batches.stream().mapToInt(EncodedBatch::getArrayEndOffset).sum()];
+    List<EventHeader> headers = new ArrayList<>();
+    int offset = 0;
+    for (EncodedBatch batch : batches) {
+      System.arraycopy(batch.data, 0, data, offset, batch.getArrayEndOffset());
+      for (EventHeader header : batch.headers) {
+        headers.add(header.withEndOffset(offset + header.endOffset()));
+      }
+      offset += batch.getArrayEndOffset();
+    }
+    Token endToken = batches.get(batches.size() - 1).endToken;
+    return new EncodedBatch(data, null, headers.toArray(EventHeader[]::new), endToken);
+  }
+
+  /** Returns whether all events are in the array, as {@link #mergeBatches} requires. */
+  public boolean isMergeable() {
+    return largeEvent == null && largeTransaction == null;
+  }
+
+  private int getArrayEndOffset() {
+    return getOffset(getArrayEndIndex(headers.length));
+  }
+
   /** Returns whether only a holder that the memory budget counts may keep this batch. */
   public boolean isLarge() {
     return getRetainedBytes() >= LARGE_BATCH_BYTES;
@@ -127,7 +157,9 @@ public final class EncodedBatch {
         + (largeEvent == null ? 0 : largeEvent.getByteCount());
   }
 
-  /** Returns the same events in {@code format}. This batch must be {@link EventFormat#BINARY}. */
+  /**
+   * Returns the same events in {@code format}. This batch must have whole rows, and not be JSON.
+   */
   public EncodedBatch transcode(EventFormat format) {
     return headers.length == 0
         ? this
@@ -155,14 +187,17 @@ public final class EncodedBatch {
     ByteBuf input = Unpooled.wrappedBuffer(data).readerIndex(getOffset(fromIndex));
     List<ChangeEvent> events = new ArrayList<>(toIndex - fromIndex);
     int arrayEndIndex = getArrayEndIndex(toIndex);
+    CompactEventCodec decoder = null;
     for (int index = fromIndex; index < arrayEndIndex; index++) {
-      TableSchema schema = getSchema(index);
-      ChangeEvent event =
-          EventCodec.readEvent(
-              input,
-              endToken.historyId(),
-              endToken.shard(),
-              fingerprint -> Objects.requireNonNull(schema));
+      if (decoder == null || getRunEndIndex(index - 1) == index) {
+        TableSchema schema = getSchema(index);
+        decoder =
+            new CompactEventCodec(
+                endToken.historyId(),
+                endToken.shard(),
+                fingerprint -> Objects.requireNonNull(schema));
+      }
+      ChangeEvent event = decoder.readEvent(input);
       TableName parentTable = getParentTable(index);
       events.add(parentTable == null ? event : event.withParentTable(parentTable));
     }

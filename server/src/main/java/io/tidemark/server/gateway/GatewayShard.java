@@ -181,7 +181,12 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
     Map<TableName, CachePolicy> policies = new HashMap<>();
     requests.forEach(request -> policies.computeIfAbsent(request.table(), reader::findCachePolicy));
     // The result must not precede the state to which these policies belong.
-    return readUpstream(requests, Math.max(minPosition, assembler.getLastPosition()), policies);
+    return readUpstream(requests, Math.max(minPosition, assembler.getLastPosition()), policies)
+        .thenApply(
+            results -> {
+              assembler.recordRead(minPosition, results.get(0).position());
+              return results;
+            });
   }
 
   @Override

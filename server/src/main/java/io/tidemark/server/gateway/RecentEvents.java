@@ -13,16 +13,34 @@ import io.tidemark.server.delivery.EventReader;
 import io.tidemark.server.delivery.LargeTransaction;
 import io.tidemark.server.delivery.LargeTransactionCache;
 import io.tidemark.server.delivery.StreamRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The newest batches of one shard's live subscription. Thread-safe; one thread changes it. */
+/**
+ * The newest batches of one shard's live subscription. It merges small ones after a short time,
+ * because the garbage collector's pauses grow with the number of retained objects. See
+ * journal/decisions/hot-path.md. Thread-safe; one thread changes it.
+ */
 final class RecentEvents {
+  static final int MERGED_BATCH_BYTES = 64 << 10;
+
+  /** The format of most subscribers, and of the upstream. */
+  private static final EventFormat SOURCE_FORMAT = EventFormat.forCompact(false);
+
+  private final List<EncodedBatch> unmergedBatches = new ArrayList<>();
   private final BatchCache batches;
   private final LargeTransactionCache largeTransactions;
   private volatile @Nullable Token endToken;
 
+  // The starts of the last merged batch and of unmergedBatches.
+  private @Nullable Token mergedStartToken;
+  private @Nullable Token unmergedStartToken;
+  private long unmergedBytes;
+
   RecentEvents(long maxBytes, LargeTransactionCache largeTransactions) {
-    this.batches = new BatchCache(maxBytes);
+    this.batches = new BatchCache(maxBytes, SOURCE_FORMAT);
     this.largeTransactions = largeTransactions;
   }
 
@@ -31,11 +49,10 @@ final class RecentEvents {
     Token startToken = endToken;
     if (startToken != null && !batch.resumeToken().equals(startToken)) {
       LargeTransaction large = LargeTransaction.parseSummary(batch.events());
-      batches.addBatch(
+      addBatch(
           startToken,
-          EventFormat.BINARY,
           large == null
-              ? BatchEncoder.encode(batch.events(), batch.resumeToken(), EventFormat.BINARY)
+              ? BatchEncoder.encode(batch.events(), batch.resumeToken(), SOURCE_FORMAT)
               : EncodedBatch.createPlaceholder(large, batch.resumeToken()));
     }
     endToken = batch.resumeToken();
@@ -43,13 +60,13 @@ final class RecentEvents {
 
   /** Discards all batches and continues after {@code heartbeat}. */
   void restartAt(EventBatch heartbeat) {
-    batches.evictMatching(batch -> true);
+    discardBatches();
     endToken = heartbeat.resumeToken();
   }
 
   void clear() {
     endToken = null;
-    batches.evictMatching(batch -> true);
+    discardBatches();
   }
 
   /** Returns the token up to which the upstream has delivered, or null before its first batch. */
@@ -61,7 +78,7 @@ final class RecentEvents {
   boolean coversToken(Token token) {
     Token end = findEndInHistory(token);
     return end != null
-        && (!end.isAfter(token) || batches.openCursor(EventFormat.BINARY).findBatch(token) != null);
+        && (!end.isAfter(token) || batches.openCursor(SOURCE_FORMAT).findBatch(token) != null);
   }
 
   /** Returns a reader that throws {@code POSITION_EXPIRED} once its next event is not in memory. */
@@ -74,6 +91,40 @@ final class RecentEvents {
       }
       reader.readEvents(delivery, end, maxBytes);
     };
+  }
+
+  /** Merges before it adds, so that the cache evicts in the order of the log. */
+  private void addBatch(Token startToken, EncodedBatch batch) {
+    if (!batch.isMergeable() || unmergedBytes + batch.getRetainedBytes() > MERGED_BATCH_BYTES) {
+      mergeBatches();
+    }
+    batches.addBatch(startToken, SOURCE_FORMAT, batch);
+    if (batch.isMergeable() && batch.getRetainedBytes() < MERGED_BATCH_BYTES) {
+      unmergedStartToken = unmergedBatches.isEmpty() ? startToken : unmergedStartToken;
+      unmergedBatches.add(batch);
+      unmergedBytes += batch.getRetainedBytes();
+    }
+  }
+
+  private void mergeBatches() {
+    if (unmergedBatches.size() > 1) {
+      Token startToken = Objects.requireNonNull(unmergedStartToken);
+      if (mergedStartToken != null) {
+        // One merge later, when no live subscriber would transcode the merged batch again.
+        batches.evictTranscoded(mergedStartToken, startToken);
+      }
+      batches.replaceBatches(startToken, EncodedBatch.mergeBatches(unmergedBatches));
+      mergedStartToken = startToken;
+    }
+    unmergedBatches.clear();
+    unmergedBytes = 0;
+  }
+
+  private void discardBatches() {
+    batches.evictMatching(batch -> true);
+    unmergedBatches.clear();
+    unmergedBytes = 0;
+    mergedStartToken = null;
   }
 
   private @Nullable Token findEndInHistory(Token token) {

@@ -74,6 +74,11 @@ final class TransactionAssembler implements DecodedTransactionSource {
     return recentEffects.getDecoded(position);
   }
 
+  /** Records a read's result, whose state lies between the two positions. Thread-safe. */
+  void recordRead(long lowerPosition, long upperPosition) {
+    recentEffects.recordReadSpan(Math.max(upperPosition, lastPosition) - lowerPosition);
+  }
+
   /** Returns a received position that is at or after the cache's. */
   long getLastPosition() {
     return lastPosition;
