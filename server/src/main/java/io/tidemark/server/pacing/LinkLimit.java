@@ -23,6 +23,18 @@ final class LinkLimit {
   /** Scheduling alone causes a delay of this size, even on loopback. */
   private static final long MIN_DELAY_NS = 1_500_000;
 
+  /**
+   * At 5,000 deliveries a second few links are full, and delay mostly comes from withheld CPU time.
+   * A longer spacing therefore needs a standing queue: one that no sample of several windows
+   * avoids.
+   */
+  private static final long ORDINARY_SPACING_NS = 200_000;
+
+  /** In a standing queue, even the shortest round trip takes this fraction of the median. */
+  private static final double STANDING_FRACTION = 0.6;
+
+  private static final int STANDING_WINDOW_COUNT = 3;
+
   private static final double STRETCH_FACTOR = 1.5;
   private static final double STEP_PER_GAIN = 3;
 
@@ -51,7 +63,8 @@ final class LinkLimit {
   private static final double SHRINK_RAMP_S = 20;
 
   /** The round trips that started in one period, and their queueing delays. */
-  record Window(long lowerTercileDelayNs, long medianDelayNs, long medianRoundTripNs) {}
+  record Window(
+      long minRoundTripNs, long lowerTercileDelayNs, long medianDelayNs, long medianRoundTripNs) {}
 
   private enum Phase {
     STEADY,
@@ -82,6 +95,7 @@ final class LinkLimit {
   private long requiredGainNs;
 
   private int controlWindowCount;
+  private int standingWindowCount;
   private long noiseDelayNs;
   private long backoffNs;
   private long backoffEndNs;
@@ -135,7 +149,15 @@ final class LinkLimit {
     long sharedIntervalNs =
         Math.max(lastingDelayNs, Math.min(intervalNs, window.medianRoundTripNs()));
     long effectiveIntervalNs = Math.max(intervalNs, 2 * sharedIntervalNs);
-    long trialIntervalNs = Math.min(maxIntervalNs, (long) (STRETCH_FACTOR * effectiveIntervalNs));
+    boolean isStanding =
+        delayNs > MIN_DELAY_NS
+            && window.minRoundTripNs() > window.medianRoundTripNs() * STANDING_FRACTION;
+    standingWindowCount = isStanding ? standingWindowCount + 1 : 0;
+    long limitNs =
+        standingWindowCount >= STANDING_WINDOW_COUNT
+            ? maxIntervalNs
+            : Math.min(maxIntervalNs, ORDINARY_SPACING_NS * sinkCount);
+    long trialIntervalNs = Math.min(limitNs, (long) (STRETCH_FACTOR * effectiveIntervalNs));
     long costNs = (trialIntervalNs - effectiveIntervalNs) / DELAY_WEIGHT;
     long toleratedDelayNs = nowNs - backoffEndNs < 0 ? 2 * noiseDelayNs : 0;
     if (trialIntervalNs <= intervalNs
@@ -145,6 +167,7 @@ final class LinkLimit {
     }
     phase = Phase.TRIAL;
     trialCount.increment();
+    standingWindowCount = 0;
     initialDelayNs = delayNs;
     requiredGainNs = Math.max(costNs, Math.max(MIN_DELAY_NS / 2, lastingDelayNs / 4));
     // Not the delay, which is too low for connections that have never met an empty queue.

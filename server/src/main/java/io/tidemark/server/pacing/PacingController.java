@@ -68,6 +68,11 @@ public final class PacingController {
     return new RoundTripProbe(this, 0.5 + (probeCount.getAndIncrement() * GOLDEN_RATIO) % 1);
   }
 
+  /** Returns whether there are so many subscribers that they mostly receive the same batches. */
+  public boolean hasLargeFanOut() {
+    return sinkCount.get() >= TARGET_SINK_COUNT;
+  }
+
   long getTimeNs() {
     return clockNs.getAsLong();
   }
@@ -125,7 +130,10 @@ public final class PacingController {
       // A queue at this machine delays all connections, and a slow consumer only its own.
       var window =
           new LinkLimit.Window(
-              delaysNs[sampleCount / 3], delaysNs[sampleCount / 2], roundTripsNs[sampleCount / 2]);
+              roundTripsNs[0],
+              delaysNs[sampleCount / 3],
+              delaysNs[sampleCount / 2],
+              roundTripsNs[sampleCount / 2]);
       queueingDelayNs = Math.max(0, window.medianDelayNs());
       roundTripNs = window.medianRoundTripNs();
       sampleCount = 0;

@@ -90,6 +90,18 @@ class PacingControllerTest {
     assertThat(simulation.measure(15).meanIntervalMs()).as("bursts").isLessThan(2 * quietMs);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 4, 2", "2, 18, 4", "3, 33, 7"})
+  void withheldCoresDoNotStretchTheInterval(long seed, int consumerCount, double maxMs) {
+    var simulation = new LinkSimulation(seed);
+    simulation.addConsumers(consumerCount, 1);
+    simulation.measure(2);
+
+    simulation.noiseNs = createPauses(simulation);
+
+    assertThat(simulation.measure(60).meanIntervalMs()).isLessThan(maxMs);
+  }
+
   @Test
   void slowAndDistantConsumersDoNotDelayTheOthers() {
     var simulation = new LinkSimulation(1);
@@ -134,6 +146,31 @@ class PacingControllerTest {
     simulation.measure(2);
 
     assertThat(simulation.measure(2).packetsPerDelivery()).isLessThan(2.2);
+  }
+
+  /** Returns pauses of 8 ms that fill 70% or 10% of the time, in turns of about a second. */
+  private static LongSupplier createPauses(LinkSimulation simulation) {
+    return new LongSupplier() {
+      private long turnEndNs = simulation.getTimeNs();
+      private long pauseStartNs = turnEndNs;
+      private long pauseEndNs = turnEndNs;
+      private boolean isStarved;
+
+      @Override
+      public long getAsLong() {
+        long nowNs = simulation.getTimeNs();
+        while (nowNs >= turnEndNs) {
+          isStarved = !isStarved;
+          turnEndNs += simulation.drawExponentialNs(1_000);
+        }
+        while (nowNs >= pauseEndNs) {
+          pauseStartNs = pauseEndNs + simulation.drawExponentialNs(isStarved ? 3.4 : 72);
+          pauseEndNs = pauseStartNs + simulation.drawExponentialNs(8);
+        }
+        return (nowNs >= pauseStartNs ? pauseEndNs - nowNs : 0)
+            + simulation.drawExponentialNs(isStarved ? 2 : 0.7);
+      }
+    };
   }
 
   /** Returns jitter of 4 ms for 300 ms at a time, about once a second. */
