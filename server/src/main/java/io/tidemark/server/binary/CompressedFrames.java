@@ -7,11 +7,19 @@ import io.tidemark.protocol.wire.Frames;
 import io.tidemark.server.delivery.BlockCompressor;
 import io.tidemark.server.delivery.Delivery;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /** Builds COMPRESSED_EVENTS frames in the buffers of one I/O thread. Not thread-safe. */
 final class CompressedFrames {
+  /**
+   * With few subscribers, smaller frames are rarely shared, and compressing them costs both sides
+   * more CPU time than the saved bytes do. See journal/decisions/hot-path.md.
+   */
+  private static final int MIN_UNSHARED_BYTES = 8 << 10;
+
   private final BlockCompressor compressor;
+  private final BooleanSupplier hasLargeFanOut;
   private final ByteBuf expanded = Unpooled.buffer(0);
   private final ByteBuf compressed = Unpooled.buffer(0);
   private final Delivery.BytesConsumer appendEvents = expanded::writeBytes;
@@ -19,13 +27,17 @@ final class CompressedFrames {
   private int[] blockEndOffsets = new int[8];
   private int blockCount;
 
-  CompressedFrames(BlockCompressor compressor) {
+  CompressedFrames(BlockCompressor compressor, BooleanSupplier hasLargeFanOut) {
+    this.hasLargeFanOut = hasLargeFanOut;
     this.compressor = compressor;
   }
 
-  /** Returns whether an EVENTS frame with this header and these events can be compressed. */
-  static boolean canCompress(int headerBytes, int eventBytes) {
-    return eventBytes >= BlockCompressor.MIN_BLOCK_BYTES
+  /** Returns whether an EVENTS frame with this header and these events is worth compressing. */
+  boolean shouldCompress(int headerBytes, int eventBytes) {
+    return eventBytes
+            >= (hasLargeFanOut.getAsBoolean()
+                ? BlockCompressor.MIN_BLOCK_BYTES
+                : MIN_UNSHARED_BYTES)
         && eventBytes <= CompressedEventsCodec.MAX_EXPANDED_BYTES - headerBytes;
   }
 

@@ -59,7 +59,7 @@ final class ConnectionGroup {
       EventExecutor executor) {
     this.context = context;
     this.resources = resources;
-    compressedFrames = new CompressedFrames(resources.compressor);
+    compressedFrames = new CompressedFrames(resources.compressor, context.pacing()::hasLargeFanOut);
     this.executor = executor;
     scheduler =
         new DeliveryScheduler(

@@ -150,7 +150,7 @@ final class FrameWriter {
                 : List.of());
     endHeader(buffer, frameIndex, delivery.getByteCount());
     int headerBytes = buffer.writerIndex() - frameIndex;
-    if (compressesEvents && CompressedFrames.canCompress(headerBytes, delivery.getByteCount())) {
+    if (compressesEvents && compressedFrames.shouldCompress(headerBytes, delivery.getByteCount())) {
       ByteBuf frame = compressedFrames.compressFrame(buffer, frameIndex, delivery);
       output.appendCopy(frame.array(), 0, frame.writerIndex());
     } else {

@@ -43,13 +43,24 @@ class CompressedFramesTest {
   private final Random random = new Random(1);
   private final MeterRegistry registry = new SimpleMeterRegistry();
   private long nowNs;
+  private boolean hasLargeFanOut;
   private final CompressedFrames frames =
       new CompressedFrames(
           new BlockCompressor(
               "zstd",
               Zstandard::compressBytes,
               new RateLimiter(BYTES_PER_SECOND, () -> nowNs),
-              registry));
+              registry),
+          () -> hasLargeFanOut);
+
+  @Test
+  void smallFramesAreCompressedOnlyForManySubscribers() {
+    assertThat(frames.shouldCompress(40, 2_000)).isFalse();
+    assertThat(frames.shouldCompress(40, 10_000)).isTrue();
+    hasLargeFanOut = true;
+    assertThat(frames.shouldCompress(40, 2_000)).isTrue();
+    assertThat(frames.shouldCompress(40, 500)).isFalse();
+  }
 
   @Test
   void equalDeliveriesAreCompressedOnce() {
