@@ -73,6 +73,23 @@ class GatewayRoutingTest {
   }
 
   @Test
+  void busyStreamFollowsOneGatewayUntilThatPauses() throws Exception {
+    awaitBothSubscriptions();
+    waitUntil("one gateway is a standby", () -> findIdleGateway() != null);
+
+    for (MockNode paused : gateways) {
+      paused.frozen = true;
+      for (int round = 0; round < 20; round++) {
+        publishEvents();
+        assertThat(client.readAsync(events.get(events.size() - 1)).get().getFirstRow()).isNotNull();
+      }
+      paused.frozen = false;
+      waitUntil("one gateway is a standby again", () -> findIdleGateway() != null);
+    }
+    assertConsecutivePositions(events.size());
+  }
+
+  @Test
   void forkOnTheLaterGatewayIsValidatedInsteadOfMergedByPosition() throws Exception {
     awaitBothSubscriptions();
     MockNode stale = gateways.get(0);
@@ -131,6 +148,27 @@ class GatewayRoutingTest {
     waitUntil(
         "both gateways have a subscription",
         () -> gateways.stream().allMatch(gateway -> gateway.subscriptionCount.get() > 0));
+  }
+
+  private void publishEvents() throws InterruptedException {
+    int position = events.size() + 100;
+    for (MockNode gateway : gateways) {
+      gateway.maxBatchEventCount = 100;
+      gateway.logPosition = position;
+    }
+    awaitPosition(position);
+  }
+
+  /** Returns a gateway that sends none of the next thousand events, or null. */
+  private MockNode findIdleGateway() throws InterruptedException {
+    gateways.forEach(gateway -> gateway.sentEventCount.set(0));
+    for (int round = 0; round < 10; round++) {
+      publishEvents();
+    }
+    return gateways.stream()
+        .filter(gateway -> gateway.sentEventCount.get() == 0)
+        .findAny()
+        .orElse(null);
   }
 
   private void awaitPosition(int position) throws InterruptedException {

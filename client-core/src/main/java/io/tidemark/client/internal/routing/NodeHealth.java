@@ -99,6 +99,7 @@ final class NodeHealth implements ProbeRound.Listener {
   private @Nullable Token trafficToken;
   private int activeNode = NO_NODE;
   private boolean hasRedundantStreams;
+  private boolean isSecondNodeIdle;
   private int lastProbedNode;
   private int recoveringMask;
   private long nextRecoveryNs;
@@ -139,6 +140,11 @@ final class NodeHealth implements ProbeRound.Listener {
   /** Sets whether the client follows a second node while it can carry both streams. */
   void setRedundantStreams(boolean value) {
     hasRedundantStreams = value;
+  }
+
+  /** Sets whether the second node mostly sends nothing, so that a move to it balances the load. */
+  void setSecondNodeIdle(boolean value) {
+    isSecondNodeIdle = value;
   }
 
   /** Records that the client's event loop has run a tick {@code latenessNs} late. */
@@ -329,14 +335,16 @@ final class NodeHealth implements ProbeRound.Listener {
         leaveSlowNode(node, nowNs);
         return;
       }
-      if (node == secondNode || !records[node].comparison.isStandbyGood()) {
+      if ((node == secondNode && !isSecondNodeIdle) || !records[node].comparison.isStandbyGood()) {
         continue;
       }
       if (drawMove(computeBalanceRate(activeNode, node))) {
         moveActiveNode(node);
         return;
       }
-      if (secondNode != NO_NODE && drawMove(computeBalanceRate(secondNode, node))) {
+      if (secondNode != NO_NODE
+          && node != secondNode
+          && drawMove(computeBalanceRate(secondNode, node))) {
         selector.setSecondNode(node);
         return;
       }

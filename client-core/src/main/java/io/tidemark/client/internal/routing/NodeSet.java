@@ -35,6 +35,7 @@ final class NodeSet {
   private final TickClock probeClock = new TickClock(MAX_PROBE_CLOCK_STEP_NS, System.nanoTime());
   private final NodeHealth health;
   private final GatewayRotation rotation;
+  private final StandbyPolicy standbyPolicy;
   private final Connector connector;
   private final TickClock clock;
   private final Runnable onStateChange;
@@ -55,6 +56,7 @@ final class NodeSet {
     this.connector = connector;
     this.clock = clock;
     this.onStateChange = onStateChange;
+    standbyPolicy = new StandbyPolicy(clock);
     rotation = new GatewayRotation(pool, selector, random, clock.getTimeNs());
     health =
         new NodeHealth(
@@ -104,6 +106,16 @@ final class NodeSet {
 
   NodeHealth getHealth() {
     return health;
+  }
+
+  StandbyPolicy getStandbyPolicy() {
+    return standbyPolicy;
+  }
+
+  /** Call it before the tick of the streams. */
+  void updateStandby() {
+    standbyPolicy.onTick(selector.getActiveNode(), selector.getSecondNode());
+    health.setSecondNodeIdle(standbyPolicy.isBusy());
   }
 
   /** Returns the primary, or null. */

@@ -159,7 +159,9 @@ final class RequestDispatcher {
         fail(createTimeoutError());
         return false;
       }
-      if (nowNs - nextActionNs >= 0 || (inFlightMask != 0 && !hasHealthyAttempt())) {
+      if (nowNs - nextActionNs >= 0
+          || (inFlightMask != 0 && !hasHealthyAttempt())
+          || isOvertaken()) {
         startAttempt(nowNs);
       }
       return true;
@@ -176,7 +178,8 @@ final class RequestDispatcher {
 
     void startAttempt(long nowNs) {
       boolean isHedge = inFlightMask != 0 && hasHealthyAttempt();
-      if (isHedge && (hedgeBudget < HEDGE_COST || !isDelayedByNode(hedgeDelayNs))) {
+      if (isHedge
+          && (hedgeBudget < HEDGE_COST || !(isOvertaken() || isDelayedByNode(hedgeDelayNs)))) {
         return;
       }
       int node = selectNode();
@@ -272,6 +275,11 @@ final class RequestDispatcher {
       return lastError != null
           && lastError.getCode() == ErrorCode.OVERLOADED
           && !request.requiresPrimary();
+    }
+
+    /** Returns whether the only attempt is on a gateway that has paused while the other sends. */
+    private boolean isOvertaken() {
+      return nodes.getStandbyPolicy().isOvertaken(inFlightMask);
     }
 
     private boolean hasHealthyAttempt() {

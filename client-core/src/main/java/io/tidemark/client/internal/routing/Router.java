@@ -143,11 +143,13 @@ public final class Router {
     if (!started || closed) {
       return;
     }
-    int activeMask = dispatcher.processCalls();
+    nodes.updateStandby();
+    int activeMask = 0;
     for (ShardStream stream : streams) {
       stream.onTick();
       activeMask |= stream.getNodeMask();
     }
+    activeMask |= dispatcher.processCalls(); // After the streams, which detect a paused node.
     int primaryNode = nodes.getSelector().getPrimaryNode();
     if (primaryListener != null && primaryNode != NodeSelector.NO_NODE) {
       activeMask |= 1 << primaryNode;

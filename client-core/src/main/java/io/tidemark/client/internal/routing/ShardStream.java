@@ -1,5 +1,6 @@
 package io.tidemark.client.internal.routing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidemark.protocol.ChangeEvent;
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shard's part of a subscription. It follows the selected node, resumes after the last received
  * batch and grants the credit that its {@link CreditWindow} allows. While it is live, it also
- * follows the selector's second node, if there is one, and takes each event from the server that
- * sends it first. Confined to the client's event loop, except {@link #recordConsumed}.
+ * follows the selector's second node when the {@link StandbyPolicy} asks for that, and takes each
+ * event from the server that sends it first. Confined to the client's event loop, except {@link
+ * #recordConsumed}.
  */
 final class ShardStream {
   private static final int GRANTS_PER_WINDOW = 8;
@@ -32,6 +34,9 @@ final class ShardStream {
 
   /** How long after the last sign of a backlog the stream counts as live. */
   private static final long BACKLOG_RETENTION_NS = SECONDS.toNanos(1);
+
+  /** After this silence of one shard among busy ones, that shard follows the second node too. */
+  private static final long MAX_SHARD_SILENCE_NS = MILLISECONDS.toNanos(50);
 
   private final int shard;
   private final StreamOptions options;
@@ -59,6 +64,9 @@ final class ShardStream {
   private long receivedBytes;
   private long nextActionNs;
   private long nextSecondSourceNs;
+  private long secondSourceEndNs;
+  private long lastTickNs;
+  private long lastTickPosition;
 
   /** Whether {@link #handleBatch} is running, which ends by granting credit. */
   private volatile boolean isDelivering;
@@ -144,6 +152,7 @@ final class ShardStream {
     }
     EventBatch batch = EventCursors.attachCursors(dropDuplicates(received, resumePosition));
     boolean isNewer = delivered == null || batch.resumeToken().isAfter(delivered);
+    nodes.getStandbyPolicy().recordBatch(source.getNode(), batch.events().size());
     boolean isOwnHeartbeat = source == firstSource && received.events().isEmpty();
     if (source == firstSource && !isConfirmed) {
       confirmSource(source, batch);
@@ -267,12 +276,16 @@ final class ShardStream {
   private void updateSecondSource() {
     int node = nodes.getSelector().getSecondNode();
     StreamSource source = secondSource;
+    boolean isNeeded = node != NodeSelector.NO_NODE && checkSecondSourceNeed();
     if (source != null
-        && (source.getNode() != node || source.isTimedOut() || computeFreeBytes() <= 0)) {
+        && (!isNeeded
+            || source.getNode() != node
+            || source.isTimedOut()
+            || computeFreeBytes() <= 0)) {
       cancelSource(source);
     }
     if (secondSource == null
-        && node != NodeSelector.NO_NODE
+        && isNeeded
         && firstSource != null
         && firstSource.getNode() != node
         && isConfirmed
@@ -281,6 +294,28 @@ final class ShardStream {
         && computeFreeBytes() > 0) {
       secondSource = openSource(node);
     }
+  }
+
+  /** Reports a lag of the first source, and returns whether the second should be open. */
+  private boolean checkSecondSourceNeed() {
+    StandbyPolicy policy = nodes.getStandbyPolicy();
+    StreamSource first = firstSource;
+    long nowNs = clock.getTimeNs();
+    if (first == null || !isConfirmed) {
+      return true;
+    }
+    if (nowNs != lastTickNs) {
+      long position = secondSource == null ? 0 : secondSource.getPosition();
+      if (first.getPosition() < (policy.isPaused() ? position : lastTickPosition)) {
+        policy.recordLag();
+      }
+      lastTickNs = nowNs;
+      lastTickPosition = position;
+    }
+    if (first.isSilentFor(MAX_SHARD_SILENCE_NS)) {
+      secondSourceEndNs = nowNs + StandbyPolicy.HOLD_NS;
+    }
+    return policy.needsSecondStream() || nowNs < secondSourceEndNs;
   }
 
   private void checkTimeouts(StreamSource source, long nowNs) {

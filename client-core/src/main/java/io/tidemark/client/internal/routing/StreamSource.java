@@ -23,6 +23,8 @@ final class StreamSource implements Connection.Exchange {
   private final int id;
   private long creditBytes;
   private long lastActivityNs;
+  private long lastBatchNs;
+  private long position;
 
   StreamSource(ShardStream stream, StreamOptions options, Connection connection, TickClock clock) {
     this.stream = stream;
@@ -38,6 +40,7 @@ final class StreamSource implements Connection.Exchange {
 
   void subscribe(int shard, StartPosition start, long initialCreditBytes) {
     lastActivityNs = clock.getTimeNs();
+    lastBatchNs = lastActivityNs;
     creditBytes = initialCreditBytes;
     if (options.selection() != null && !connection.requireCapability(id, Capability.SELECTIONS)) {
       return;
@@ -57,6 +60,15 @@ final class StreamSource implements Connection.Exchange {
             options.keysOnly(),
             (int) creditBytes,
             options.selection()));
+  }
+
+  /** Returns the position of the last batch from this server. */
+  long getPosition() {
+    return position;
+  }
+
+  boolean isSilentFor(long durationNs) {
+    return clock.hasElapsed(lastBatchNs, durationNs);
   }
 
   void cancel() {
@@ -83,6 +95,8 @@ final class StreamSource implements Connection.Exchange {
     Connection.ReceivedBatch received = source.readEvents(frame);
     creditBytes -= received.creditBytes();
     lastActivityNs = clock.getTimeNs();
+    lastBatchNs = lastActivityNs;
+    position = received.batch().resumeToken().position();
     stream.handleBatch(this, received.batch(), received.creditBytes());
   }
 

@@ -1,0 +1,98 @@
+package io.tidemark.client.internal.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Decides when the streams of one {@link NodeSet} also follow its second node. A few events are
+ * always received twice. Many would double the bytes of consumers and gateways, but their absence
+ * shows a pause within two ticks, so the second node sends them only during and shortly after one.
+ * See journal/decisions/hot-path.md. Not thread-safe.
+ */
+final class StandbyPolicy {
+  /** The number of events in a second from which the second node is a standby. */
+  static final int BUSY_EVENT_COUNT = 1_000;
+
+  private static final long WINDOW_NS = SECONDS.toNanos(1);
+
+  // The silence that counts as a pause. It grows by a step with each activation in which the second
+  // node was no earlier, as in a pause of the client's own network, and shrinks by one per window.
+  private static final long MIN_SILENCE_NS = MILLISECONDS.toNanos(15);
+  private static final long MAX_SILENCE_NS = MILLISECONDS.toNanos(100);
+  private static final long SILENCE_STEP_NS = MILLISECONDS.toNanos(10);
+
+  /** How long the second node keeps sending after it was clearly earlier, because pauses recur. */
+  static final long HOLD_NS = MILLISECONDS.toNanos(500);
+
+  private final TickClock clock;
+  private final long[] lastBatchTimesNs = new long[NodeSelector.MAX_NODE_COUNT];
+  private long windowEndNs;
+  private long windowEventCount;
+  private long silenceNs = MIN_SILENCE_NS;
+  private long holdEndNs;
+  private int activeNode = NodeSelector.NO_NODE;
+  private int secondNode = NodeSelector.NO_NODE;
+  private boolean isBusy;
+  private boolean isPaused;
+
+  StandbyPolicy(TickClock clock) {
+    this.clock = clock;
+  }
+
+  /** Records a batch from {@code node}, of whose events the stream lacked {@code newEventCount}. */
+  void recordBatch(int node, int newEventCount) {
+    lastBatchTimesNs[node] = clock.getTimeNs();
+    windowEventCount += newEventCount;
+  }
+
+  /** Records that the second node is clearly ahead of the active one. */
+  void recordLag() {
+    holdEndNs = clock.getTimeNs() + HOLD_NS;
+    silenceNs = MIN_SILENCE_NS;
+  }
+
+  void onTick(int newActiveNode, int newSecondNode) {
+    long nowNs = clock.getTimeNs();
+    activeNode = newActiveNode;
+    secondNode = newSecondNode;
+    if (nowNs >= windowEndNs) {
+      isBusy = windowEventCount >= BUSY_EVENT_COUNT;
+      windowEventCount = 0;
+      windowEndNs = nowNs + WINDOW_NS;
+      silenceNs = Math.max(MIN_SILENCE_NS, silenceNs - SILENCE_STEP_NS);
+    }
+    boolean wasPaused = isPaused;
+    isPaused = isBusy && secondNode != NodeSelector.NO_NODE && isSilent(activeNode);
+    if (wasPaused && !isPaused && nowNs >= holdEndNs) {
+      silenceNs = Math.min(MAX_SILENCE_NS, silenceNs + SILENCE_STEP_NS);
+    }
+  }
+
+  /** Returns whether the second node is a standby, which sends events only when needed. */
+  boolean isBusy() {
+    return isBusy;
+  }
+
+  /** Returns whether the active node has stopped sending a busy client's events. */
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  boolean needsSecondStream() {
+    return !isBusy || isPaused || clock.getTimeNs() < holdEndNs;
+  }
+
+  /** Returns whether {@code nodeMask} is one node that has paused while the other one sends. */
+  boolean isOvertaken(int nodeMask) {
+    if (!isBusy || secondNode == NodeSelector.NO_NODE || clock.getTimeNs() >= holdEndNs) {
+      return false;
+    }
+    boolean isActiveSilent = isSilent(activeNode);
+    return isActiveSilent != isSilent(secondNode)
+        && nodeMask == 1 << (isActiveSilent ? activeNode : secondNode);
+  }
+
+  private boolean isSilent(int node) {
+    return clock.hasElapsed(lastBatchTimesNs[node], silenceNs);
+  }
+}
