@@ -1,0 +1,488 @@
+package io.tidemark.it.selection;
+
+import static io.tidemark.it.selection.ReferenceSelection.selectRandom;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.GroupAdmin;
+import io.tidemark.client.GroupConsumer;
+import io.tidemark.client.GroupOptions;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.Gateways;
+import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.ChildProcesses;
+import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.Selection;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TableSelection;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.Key;
+import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.wire.ReadRequest;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs consumers with selections on one shard, directly and through a gateway with TLS. */
+@Timeout(300)
+class SelectionIT {
+  private static final String COLUMNS =
+      "(id INT PRIMARY KEY, tenant INT, status VARCHAR(10), total DECIMAL(6,2), note TEXT)";
+  private static final String SERIES =
+      "WITH RECURSIVE digits (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM digits WHERE n < 99),"
+          + " series (n) AS (SELECT 100 * a.n + b.n FROM digits a, digits b)";
+
+  @TempDir private static Path certificateDirectory;
+  private static TestCluster cluster;
+  private static Process gateway;
+  private static TidemarkClient client;
+  private static TidemarkClient gatewayClient;
+
+  @BeforeAll
+  static void startClusterAndGateway() throws Exception {
+    cluster = TestCluster.start(1);
+    Gateways.issueCertificate(cluster, certificateDirectory);
+    var address = new ClientConfig.Gateway("127.0.0.1:" + TestPorts.reservePort(), true);
+    gateway =
+        ChildProcesses.start(
+            Gateways.createProcessBuilder(
+                cluster,
+                address.address(),
+                cluster.getLogFile("s0-a").resolveSibling("gateway"),
+                "--http-port=" + TestPorts.reservePort(),
+                "--certificates=" + certificateDirectory));
+    cluster.executeSql(0, "CREATE DATABASE shop");
+    client = cluster.connectClient();
+    gatewayClient =
+        TidemarkClient.connect(cluster.getClientConfig().withGateways(List.of(address)));
+    Token token = cluster.getCommitToken(client, 0);
+    cluster.waitUntil(
+        "the gateway serves",
+        () -> {
+          var wait = gatewayClient.waitForTokenAsync(token, TestCluster.TIMEOUT);
+          return wait.handle((position, failure) -> failure == null).join();
+        });
+  }
+
+  @AfterAll
+  static void stopEverything() throws Exception {
+    gateway.destroyForcibly();
+    cluster.close();
+    client.close();
+    gatewayClient.close();
+  }
+
+  @Test
+  void everySelectedStreamEqualsTheFilteredFullStreamAcrossDdlAndAFailover() throws Exception {
+    List<String> tables = List.of("shop.first", "shop.second");
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.tenants (id INT PRIMARY KEY)",
+        "INSERT shop.tenants VALUES (0), (1), (2), (3)",
+        "CREATE TABLE shop.first " + COLUMNS,
+        "CREATE TABLE shop.second " + COLUMNS,
+        "ALTER TABLE shop.second ADD FOREIGN KEY (tenant) REFERENCES shop.tenants (id) ON DELETE SET NULL");
+    Token start = cluster.getCommitToken(client, 0);
+    var random = new Random(38);
+    Map<Subscription, JsonNode> selectionsByStream = new HashMap<>();
+    for (int index = 0; index < 40; index++) {
+      JsonNode selection = ReferenceSelection.createRandom(random, tables);
+      selectionsByStream.put(subscribe(index, selection.toString(), StartPosition.after(start)), selection);
+    }
+
+    writeRandomRows(random, tables);
+    cluster.executeSql(
+        0,
+        "ALTER TABLE shop.first ADD extra INT DEFAULT 5 FIRST, MODIFY tenant BIGINT AFTER note",
+        "DELETE FROM shop.tenants WHERE id = 2",
+        "INSERT shop.tenants VALUES (2)",
+        // A transaction that is too large for the decoded tail.
+        "INSERT shop.second " + SERIES + " SELECT 1000 + n, n % 4, 'PAID', 1.5, REPEAT('x', 600) FROM series WHERE n < 3000");
+    writeRandomRows(random, tables);
+    String primaryId = cluster.waitForPrimary(0).id();
+    cluster.killNode(primaryId);
+    cluster.waitForPrimary(0);
+    cluster.executeSql(0, "TRUNCATE shop.second", "ALTER TABLE shop.first DROP extra");
+    writeRandomRows(random, tables);
+    cluster.startNode(primaryId);
+    cluster.waitUntilHealthy();
+    Token end = cluster.getCommitToken(client, 0);
+
+    var fullRequest = SubscriptionRequest.builder().from(start);
+    tables.forEach(fullRequest::table);
+    List<JsonNode> allEvents = readJsonUntil(client.subscribe(fullRequest.build()), end);
+    assertThat(allEvents.stream().map(event -> event.get("op").asText()).distinct())
+        .containsExactlyInAnyOrder("c", "u", "d", "t", "ddl", "cascade");
+    int index = 0;
+    for (Map.Entry<Subscription, JsonNode> entry : selectionsByStream.entrySet()) {
+      String selection = entry.getValue().toString();
+      List<JsonNode> expected = ReferenceSelection.filterEvents(allEvents, entry.getValue());
+      assertThat(readJsonUntil(entry.getKey(), end)).as("live %s", selection).isEqualTo(expected);
+      Subscription replay = subscribe(index++, selection, StartPosition.after(start));
+      assertThat(readJsonUntil(replay, end)).as("replayed %s", selection).isEqualTo(expected);
+      // The restarted node decodes its log again.
+      try (var lines = openHttpStream(primaryId, selection, start.toString())) {
+        for (JsonNode event : expected) {
+          assertThat(lines.readEvent()).as("HTTP %s", selection).isEqualTo(event);
+        }
+      }
+    }
+  }
+
+  @Test
+  void snapshotResumesAtEveryKindOfCursorWithoutMissingOrRepeatingKeylessRows() throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.keyed " + COLUMNS,
+        "CREATE TABLE shop.keyless (id INT, tenant INT)",
+        "INSERT shop.keyed " + SERIES + " SELECT n, n % 7, 'NEW', 0, '' FROM series",
+        "INSERT shop.keyless " + SERIES + " SELECT n, n % 7 FROM series WHERE n < 2000");
+    String selection =
+        """
+        [{"table": "shop.keyed", "where": {"tenant": [1, 2]}, "columns": ["status"]},
+         {"table": "shop.keyless", "where": {"tenant": [1, 2]}, "columns": ["id"]}]""";
+    cluster.getCommitToken(client, 0);
+    List<Long> keyedIds = new ArrayList<>();
+    List<Long> keylessIds = new ArrayList<>();
+    StartPosition position = StartPosition.snapshot();
+    for (int round = 0; position != null; round++) {
+      try (Subscription subscription = subscribe(round, selection, position)) {
+        List<ChangeEvent> rows = readSnapshotRows(subscription, 211);
+        for (ChangeEvent row : rows) {
+          assertThat(row.after().getValues()).hasSize(1);
+          if (row.key() == null) {
+            keylessIds.add(row.after().getLong("id"));
+          } else {
+            keyedIds.add(row.key().getLong(0));
+          }
+        }
+        position = rows.size() < 211 ? null : StartPosition.after(rows.get(210).token());
+      }
+    }
+    assertThat(keyedIds).isEqualTo(listSelectedIds(10_000));
+    assertThat(keylessIds.stream().sorted().toList()).isEqualTo(listSelectedIds(2000));
+  }
+
+  @Test
+  void changedOmitsNoRowOfASnapshotUnderUpdatesOfOtherColumns() throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.busy " + COLUMNS,
+        "INSERT shop.busy " + SERIES + " SELECT n, n % 7, 'NEW', 0, '' FROM series");
+    String selection = "[{\"table\":\"shop.busy\",\"where\":{\"tenant\":[1,2]},\"changed\":[\"status\"]}]";
+    try (Subscription subscription =
+        client.subscribe(
+            SubscriptionRequest.builder()
+                .select(Selection.parse(selection))
+                .from(StartPosition.snapshot())
+                .bufferBytes(1)
+                .build())) {
+      List<ChangeEvent> events = new ArrayList<>();
+      // Without credit the snapshot cannot end before these updates.
+      for (EventBatch batch; (batch = subscription.pollBatch(TestCluster.TIMEOUT)).snapshot() != null; ) {
+        events.addAll(batch.events());
+        if (batch.events().stream().anyMatch(event -> event.operation() == Operation.READ)) {
+          cluster.executeSql(0, "UPDATE shop.busy SET total = total + 1 WHERE id % 50 = 1");
+        }
+      }
+      assertThat(events).anyMatch(event -> event.operation() == Operation.UPDATE);
+      assertThat(events.stream().map(event -> event.key().getLong(0)).distinct().sorted().toList())
+          .isEqualTo(listSelectedIds(10_000));
+
+      cluster.executeSql(
+          0, "UPDATE shop.busy SET note = 'a' WHERE id = 1", "UPDATE shop.busy SET status = 'PAID' WHERE id = 2");
+      assertThat(readJsonUntil(subscription, cluster.getCommitToken(client, 0)))
+          .extracting(event -> event.at("/key/id").asInt())
+          .containsExactly(2);
+    }
+  }
+
+  @Test
+  void refusesAnInvalidSelectionAtTheStartByName() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.quiet " + COLUMNS, "CREATE TABLE shop.heap (id INT)");
+    Token token = cluster.getCommitToken(client, 0);
+    Map<String, String> namesBySelection =
+        Map.of(
+            "[{\"table\":\"shop.quiet\",\"where\":{\"tenat\":1}}]", "tenat",
+            "[{\"table\":\"shop.quiet\",\"where\":{\"tenant\":\"one\"}}]", "'tenant'",
+            "[{\"table\":\"shop.quiet\",\"changed\":[\"stats\"]}]", "stats",
+            "[{\"table\":\"shop.heap\",\"columns\":[\"email\"]}]", "email");
+    List<Runnable> checks = new ArrayList<>();
+    for (Map.Entry<String, String> entry : namesBySelection.entrySet()) {
+      for (String from : List.of("latest", "earliest", "snapshot", token.toString())) {
+        Subscription subscription = subscribe(checks.size(), entry.getKey(), StartPosition.parse(from));
+        CompletableFuture<HttpResponse<String>> response =
+            cluster
+                .getHttpClient()
+                .sendAsync(
+                    cluster.newHttpRequest("s0-a", "/v1/events?" + formatQuery(entry.getKey(), from)).build(),
+                    HttpResponse.BodyHandlers.ofString());
+        checks.add(
+            () -> {
+              assertThatThrownBy(() -> subscription.pollBatch(TestCluster.TIMEOUT), "%s from %s", entry, from)
+                  .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST)
+                  .hasMessageContaining(entry.getValue());
+              assertThat(response.join().statusCode()).isEqualTo(400);
+              assertThat(response.join().body()).contains(entry.getValue());
+            });
+      }
+    }
+    checks.forEach(Runnable::run);
+
+    String values = IntStream.range(0, 4000).mapToObj(String::valueOf).collect(Collectors.joining(","));
+    String oversized = "[{\"table\":\"shop.quiet\",\"where\":{\"id\":[" + values + "]}}]";
+    HttpResponse<String> response = sendGet("/v1/events?" + formatQuery(oversized, "latest"));
+    assertThat(response.statusCode()).isEqualTo(413);
+    assertThat(response.body()).contains("'select'", "16384");
+  }
+
+  @Test
+  void streamFailsAfterDdlThatItsSelectionDoesNotFitAndSkipsNothing() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.altered " + COLUMNS);
+    StartPosition start = StartPosition.after(cluster.getCommitToken(client, 0));
+    String selection = "[{\"table\":\"shop.altered\",\"where\":{\"tenant\":1}}]";
+    List<Subscription> streams = new ArrayList<>(List.of(subscribe(0, selection, start), subscribe(1, selection, start)));
+    streams.forEach(stream -> stream.whenStarted().join());
+    cluster.executeSql(
+        0,
+        "INSERT shop.altered (id, tenant) VALUES (1, 1), (2, 2)",
+        "ALTER TABLE shop.altered MODIFY tenant VARCHAR(5)",
+        "INSERT shop.altered (id, tenant) VALUES (3, '1')");
+    Token end = cluster.getCommitToken(client, 0);
+    streams.addAll(List.of(subscribe(0, selection, start), subscribe(1, selection, start)));
+
+    for (Subscription stream : streams) {
+      List<Operation> operations = new ArrayList<>();
+      assertThatThrownBy(
+              () -> {
+                while (operations.size() < 3) {
+                  stream.poll(TestCluster.TIMEOUT).forEach(event -> operations.add(event.operation()));
+                }
+              })
+          .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST)
+          .hasMessageContaining("VARCHAR column 'tenant'");
+      assertThat(operations).containsExactly(Operation.CREATE, Operation.DDL);
+      Subscription corrected = subscribe(0, selection.replace(":1}", ":\"1\"}"), stream.getResumePositions().get(0));
+      assertThat(readJsonUntil(corrected, end)).extracting(event -> event.at("/key/id").asInt()).containsExactly(3);
+    }
+  }
+
+  @Test
+  void readsReturnExactlyTheirColumnsWhateverRowTheClientHolds() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.items " + COLUMNS, "CREATE INDEX tenant ON shop.items (tenant)");
+    String selection = "[{\"table\":\"shop.items\",\"columns\":[\"status\"]}]";
+    for (int id = 0; id < 2; id++) {
+      TidemarkClient reader = selectClient(id);
+      Token before = cluster.getCommitToken(client, 0);
+      reader.readRow(before, "shop.items", Key.of(id)); // Makes the server cache the table.
+      try (Subscription subscription = subscribe(id, selection, StartPosition.after(before))) {
+        cluster.executeSql(0, "INSERT shop.items VALUES (" + id + ", " + id + ", 'NEW', 2, 'secret')");
+        ChangeEvent event = subscription.poll(TestCluster.TIMEOUT).get(0);
+        // The second round is answered from the cache.
+        for (int round = 0; round < 2; round++) {
+          assertThat(reader.readColumns(event, "status")).isEqualTo(event.after());
+          assertThat(reader.readColumns(event, "note", "TENANT").getValues()).containsExactly((long) id, "secret");
+          assertThat(reader.readRow(event).getValues()).hasSize(5);
+          ReadRequest where = ReadRequest.ofWhere("shop.items", "tenant", id);
+          ReadRequest byKey = ReadRequest.of("shop.items", event.key(), Key.of(9));
+          var result = reader.read(event.token(), List.of(where.withColumns("note"), byKey.withColumns("status"), where));
+          assertThat(result.getRows(0)).extracting(Row::getValues).containsExactly(List.of("secret"));
+          assertThat(result.results().get(1).rows()).containsExactly(event.after(), null);
+          assertThat(result.getFirstRow(2).getValues()).hasSize(5);
+        }
+        assertThatThrownBy(() -> reader.readColumns(event, "email"))
+            .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST)
+            .hasMessageContaining("email");
+      }
+    }
+    String token = cluster.getCommitToken(client, 0).toString();
+    String body = "{\"token\":\"%s\",\"table\":\"shop.items\",\"keys\":[{\"id\":1}],\"columns\":%s}";
+    assertThat(cluster.postJson("s0-a", "/v1/read", body.formatted(token, "[\"note\"]")).body())
+        .contains("\"rows\":[{\"note\":\"secret\"}]");
+    for (String columns : List.of("[\"email\"]", "[]", "\"note\"", "[1]")) {
+      assertThat(cluster.postJson("s0-a", "/v1/read", body.formatted(token, columns)).statusCode()).isEqualTo(400);
+    }
+    assertThat(cluster.runCommand("read", "--token", token, "--table=shop.items", "--key=1", "--column=status").assertSuccess().stdout())
+        .contains("\"rows\":[{\"status\":\"NEW\"}]");
+    assertThat(cluster.runCommand("tail", "--from=snapshot", "-n", 1, "--select", selection).assertSuccess().stdout())
+        .contains("\"key\":{\"id\":0}", "\"after\":{\"status\":\"NEW\"}");
+  }
+
+  @Test
+  void groupKeepsItsSelectionAcrossASwitchoverAndRefusesOtherMembers() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.jobs " + COLUMNS);
+    TableSelection jobs = TableSelection.of("shop.jobs");
+    TableSelection firstTenant = jobs.where("tenant", 1);
+    List<Long> ids = new CopyOnWriteArrayList<>();
+    assertRefused(jobs.where("tenat", 1), "tenat");
+    try (GroupConsumer unused = joinGroup(firstTenant, ids)) {
+      cluster.executeSql(0, "INSERT shop.jobs (id, tenant) VALUES (1, 1), (2, 2), (3, 1)");
+      cluster.waitUntil("the member has two events", () -> ids.size() >= 2);
+    }
+    cluster.switchOver(cluster.getReplicas(0).get(0).id());
+    cluster.waitUntilHealthy();
+    assertRefused(jobs, "another 'select'");
+    assertRefused(jobs.where("tenant", 2), "another 'select'");
+    JsonNode status = Json.MAPPER.readTree(sendGet("/v1/groups").body()).at("/groups/0");
+    assertThat(status.get("select").toString()).isEqualTo(Selection.of(firstTenant).toString());
+
+    Selection secondTenant = Selection.of(jobs.where("tenant", 2));
+    String body = "{\"select\":" + secondTenant + ",\"group\":\"jobs\"}";
+    assertThat(cluster.postJson("s0-a", "/v1/groups/set-tables", body).statusCode()).isEqualTo(200);
+    var admin = new GroupAdmin(client, TestCluster.TIMEOUT);
+    assertThatThrownBy(() -> admin.setSelection("jobs", Selection.of(jobs.columns("email"))).join())
+        .hasMessageContaining("email");
+    try (GroupConsumer unused = joinGroup(jobs.where("tenant", 2), ids)) {
+      cluster.executeSql(0, "INSERT shop.jobs (id, tenant) VALUES (4, 1), (5, 2)");
+      cluster.waitUntil("the member has the new event", () -> ids.contains(5L));
+    }
+    assertThat(ids).containsExactlyInAnyOrder(1L, 3L, 5L);
+  }
+
+  @Test
+  void describesTables() throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.`a b` (total DECIMAL(6,2), id INT UNSIGNED, PRIMARY KEY (id, total))",
+        "CREATE TABLE shop.unkeyed (note TEXT)");
+    for (var replica : cluster.getReplicas(0)) {
+      cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.unkeyed", "0");
+      HttpResponse<String> response = cluster.sendHttpRequest(cluster.newHttpRequest(replica.id(), "/v1/tables/shop.a%20b"));
+      assertThat(Json.MAPPER.readTree(response.body()))
+          .isEqualTo(
+              Json.MAPPER.readTree(
+                  """
+                  {"table": "shop.a b", "shard": 0, "key": ["id", "total"], "columns": [
+                    {"name": "total", "type": "DECIMAL", "unsigned": false, "nullable": false, "precision": 6, "scale": 2},
+                    {"name": "id", "type": "INT", "unsigned": true, "nullable": false, "precision": 0, "scale": 0}]}
+                  """));
+    }
+    assertThat(sendGet("/v1/tables/shop.unkeyed?shard=0").body()).contains("\"key\":[]");
+    assertThat(sendGet("/v1/tables/shop.missing").statusCode()).isEqualTo(404);
+    assertThat(sendGet("/v1/tables/shop.unkeyed?shard=7").statusCode()).isEqualTo(404);
+    assertThat(sendGet("/v1/tables/shop").statusCode()).isEqualTo(400);
+    assertThat(sendGet("/v1/tables/mysql.user").statusCode()).isBetween(403, 404);
+  }
+
+  private static void assertRefused(TableSelection table, String message) {
+    try (GroupConsumer member = joinGroup(table, new ArrayList<>())) {
+      assertThatThrownBy(member::awaitTermination).hasMessageContaining(message);
+    }
+  }
+
+  private static GroupConsumer joinGroup(TableSelection table, List<Long> ids) {
+    return client.joinGroup(
+        GroupOptions.of("jobs"),
+        SubscriptionRequest.builder().select(table).from(StartPosition.earliest()).build(),
+        event -> {
+          if (event.key() != null) {
+            ids.add(event.key().getLong(0));
+          }
+        });
+  }
+
+  private static void writeRandomRows(Random random, List<String> tables) throws Exception {
+    try (Connection connection = cluster.openPrimaryConnection(0);
+        Statement statement = connection.createStatement()) {
+      for (int count = 0; count < 150; count++) {
+        String table = selectRandom(random, tables);
+        String tenant = random.nextInt(8) == 0 ? "NULL" : String.valueOf(random.nextInt(4));
+        String status = "'" + selectRandom(random, ReferenceSelection.STATUSES) + "'";
+        String total = random.nextInt(3) + ".5";
+        int id = random.nextInt(30);
+        String assignment =
+            selectRandom(random, List.of("tenant = " + tenant, "status = " + status, "total = " + total, "note = '" + count + "'"));
+        statement.execute(
+            switch (random.nextInt(8)) {
+              case 0 -> "DELETE FROM %s WHERE id = %d".formatted(table, id);
+              case 1 -> "UPDATE IGNORE %s SET id = %d WHERE id = %d".formatted(table, random.nextInt(30), id);
+              case 2, 3, 4 ->
+                  "INSERT IGNORE %s (id, tenant, status, total) VALUES (%d, %s, %s, %s)"
+                      .formatted(table, id, tenant, status, total);
+              default -> "UPDATE %s SET %s WHERE id BETWEEN %d AND %d".formatted(table, assignment, id, id + 3);
+            });
+      }
+    }
+  }
+
+  private static List<Long> listSelectedIds(int rowCount) {
+    return IntStream.range(0, rowCount).filter(id -> id % 7 == 1 || id % 7 == 2).asLongStream().boxed().toList();
+  }
+
+  /** Returns {@code maxCount} rows, or fewer if the snapshot ends. */
+  private static List<ChangeEvent> readSnapshotRows(Subscription subscription, int maxCount)
+      throws InterruptedException {
+    List<ChangeEvent> rows = new ArrayList<>();
+    while (rows.size() < maxCount) {
+      EventBatch batch = subscription.pollBatch(TestCluster.TIMEOUT);
+      batch.events().stream().filter(event -> event.operation() == Operation.READ).forEach(rows::add);
+      if (batch.snapshot() == null) {
+        break;
+      }
+    }
+    return rows.subList(0, Math.min(maxCount, rows.size()));
+  }
+
+  /** Reads until the stream has passed {@code end}, and closes it. */
+  private static List<JsonNode> readJsonUntil(Subscription subscription, Token end)
+      throws InterruptedException {
+    List<JsonNode> events = new ArrayList<>();
+    try (subscription) {
+      EventBatch batch;
+      do {
+        batch = subscription.pollBatch(TestCluster.TIMEOUT);
+        batch.events().forEach(event -> events.add(ReferenceSelection.toJson(event)));
+      } while (end.isAfter(batch.resumeToken()));
+    }
+    return events;
+  }
+
+  private static TidemarkClient selectClient(int index) {
+    return index % 2 == 0 ? client : gatewayClient;
+  }
+
+  private static Subscription subscribe(int index, String selection, StartPosition start) {
+    return selectClient(index)
+        .subscribe(SubscriptionRequest.builder().select(Selection.parse(selection)).from(start).build());
+  }
+
+  private static HttpEventStream openHttpStream(String nodeId, String selection, String from)
+      throws Exception {
+    return HttpEventStream.open(cluster, nodeId, formatQuery(selection, from));
+  }
+
+  private static String formatQuery(String selection, String from) {
+    return "select=" + URLEncoder.encode(selection, UTF_8) + "&from=" + from;
+  }
+
+  private static HttpResponse<String> sendGet(String pathAndQuery) throws Exception {
+    return cluster.sendHttpRequest(cluster.newHttpRequest("s0-a", pathAndQuery));
+  }
+}
