@@ -2,6 +2,9 @@ package io.tidemark.it.selection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Files;
+import java.io.IOException;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.EventLoops;
@@ -37,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Counts the bytes and the servers' CPU time of consumers with and without selections, and times
  * replays and snapshots. Run it with {@code -Dit.test=SelectionBenchmark}. The properties {@code
- * rate}, {@code seconds}, {@code rounds} and {@code gateway} change the load. Each consumer has a
+ * rate}, {@code seconds}, {@code rounds}, {@code catchUp} and {@code gateway} change the load. Each consumer has a
  * client of its own, and reads nothing back.
  */
 class SelectionBenchmark {
@@ -94,8 +97,7 @@ class SelectionBenchmark {
         measureLive("1000 tenants", TENANT_COUNT, 1, index -> ORDERS.where("tenant", index));
         measureLive("100 projections", 100, 100, index -> ORDERS.columns(selectColumns(index + 1)));
       }
-      measureCatchUp();
-    } finally {
+      if (Boolean.parseBoolean(System.getProperty("catchUp", "true"))) { measureCatchUp(); } } finally {
       if (gateway != null) {
         gateway.destroyForcibly();
       }
@@ -121,18 +123,21 @@ class SelectionBenchmark {
       writeRows(4, copyCount);
       receivedBytes.reset();
       long startNs = System.nanoTime();
-      Thread.sleep(3000);
+      Duration idleStartTime = getIoThreadTime();
+Thread.sleep(3000);
+double idleCores = (double) getIoThreadTime().minus(idleStartTime).toNanos() / (System.nanoTime() - startNs);
       double idleBytesPerNs = (double) receivedBytes.sumThenReset() / (System.nanoTime() - startNs);
       rowBytes.reset();
       Duration startCpuTime = getServerCpuTime();
+Duration startIoTime = getIoThreadTime();
       startNs = System.nanoTime();
       writeRows(SECONDS, copyCount);
       long durationNs = System.nanoTime() - startNs;
       System.out.printf(
-          "RESULT %s: %.0f tx/s, %.3f server cores, %d bytes received, %d row bytes, %.0f bytes of an idle period as long%n",
+          "RESULT %s: %.0f tx/s, %.3f server cores, %.3f of them on I/O threads (%.3f idle), %d bytes received, %d row bytes, %.0f bytes of an idle period as long%n",
           name,
           1e9 * RATE * SECONDS / durationNs,
-          (double) getServerCpuTime().minus(startCpuTime).toNanos() / durationNs,
+          (double) getServerCpuTime().minus(startCpuTime).toNanos() / durationNs, (double) getIoThreadTime().minus(startIoTime).toNanos() / durationNs, idleCores,
           receivedBytes.sum(),
           rowBytes.sum(),
           idleBytesPerNs * durationNs);
@@ -238,6 +243,25 @@ class SelectionBenchmark {
     return servers.stream()
         .map(server -> server.info().totalCpuDuration().orElseThrow())
         .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  /** Returns the CPU time of the threads that serve subscribers, which excludes the JIT's. */
+  private Duration getIoThreadTime() throws IOException {
+    long totalNs = 0;
+    for (ProcessHandle server : servers) {
+      try (var threads = Files.newDirectoryStream(Path.of("/proc/" + server.pid() + "/task"))) {
+        for (Path thread : threads) {
+          try {
+            if (Files.readString(thread.resolve("comm")).startsWith("tidemark-binary")) {
+              totalNs += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]);
+            }
+          } catch (NoSuchFileException expected) {
+            // The thread has ended, which an I/O thread never does.
+          }
+        }
+      }
+    }
+    return Duration.ofNanos(totalNs);
   }
 
   private static String[] selectColumns(int mask) {

@@ -209,7 +209,7 @@ class SelectionIT {
       for (EventBatch batch; (batch = subscription.pollBatch(TestCluster.TIMEOUT)).snapshot() != null; ) {
         events.addAll(batch.events());
         if (batch.events().stream().anyMatch(event -> event.operation() == Operation.READ)) {
-          cluster.executeSql(0, "UPDATE shop.busy SET total = total + 1 WHERE id % 50 = 1");
+          cluster.executeSql(0, "UPDATE shop.busy SET total = total + 1 WHERE id % 2000 = 1");
         }
       }
       assertThat(events).anyMatch(event -> event.operation() == Operation.UPDATE);
