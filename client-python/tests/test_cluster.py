@@ -8,6 +8,7 @@ import unittest
 import uuid
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from decimal import Decimal
 from pathlib import Path
 
 from tidemark import (
@@ -95,6 +96,30 @@ class ClusterTest(unittest.TestCase):
         self.execute_sql(0, f"DROP TABLE {self.table}")
         with self.assertRaisesRegex(TidemarkError, "UNKNOWN_TABLE"):
             wait_until(lambda: None in self.client.read_rows(events[:1]))
+
+    def test_select_limits_rows_and_columns_of_streams_groups_and_reads(self) -> None:
+        for shard in (0, 1):
+            self.execute_sql(
+                shard,
+                f"CREATE TABLE {self.table} (id INT PRIMARY KEY, total DECIMAL(4,2), note TEXT)",
+                f"INSERT {self.table} VALUES ({shard}, 1.5, 'a'), ({shard + 2}, 2, 'b')",
+            )
+        select = [{"table": self.table, "where": {"total": Decimal("1.5")}, "columns": ["note"]}]
+        events = collect_events(self.client.subscribe(select=select, start="earliest"), 2)
+        self.assertCountEqual(get_ids(events), [0, 1])
+        self.assertEqual([event.after for event in events], [{"note": "a"}] * 2)
+        self.assertEqual(self.client.read_rows(events, ["total"]), [{"total": "1.50"}] * 2)
+
+        handled: list[Event] = []
+        member = self.client.join_group(
+            self.group, [], handled.extend, start="earliest", select=select
+        )
+        self.executor.submit(member.run)
+        wait_until(lambda: all(event in handled for event in events))
+        self.assertCountEqual(get_ids(handled), [0, 1])
+
+        with self.assertRaisesRegex(TidemarkError, "no column 'email'"):
+            self.client.subscribe(select=[{"table": self.table, "columns": ["email"]}])
 
     def test_splits_oversized_read_and_survives_dropped_table(self) -> None:
         table = "python.`long.``keys`"

@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.internal.routing.CreditWindow;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.RetryableException;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TableSelection;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.wire.ReadRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,6 +78,34 @@ class NetworkClientTest {
         .extracting(row -> row.getLong("id"))
         .isEqualTo(ids);
     assertThat(primary.readCount).hasValue(0);
+  }
+
+  @Test
+  void neverSendsASelectionToServersThatDoNotSupportIt() throws Exception {
+    TableSelection table = TableSelection.of(Orders.TABLE).where("status", "NEW");
+    Duration timeout = Duration.ofSeconds(2);
+    var read = ReadRequest.of(Orders.TABLE, List.of(EVENT.key())).withColumns("status");
+    client.readRow(EVENT);
+    setLogPosition(10);
+    SubscriptionRequest request = SubscriptionRequest.builder().select(table).build();
+    // This form has no check of its start, like a stream that moves to another server.
+    Subscription resumed = client.subscribe(request.restrictToShard(0, StartPosition.earliest()));
+
+    List<CompletableFuture<?>> requests =
+        List.of(
+            client.readAsync(EVENT.token(), List.of(read), timeout),
+            client.readAsync(EVENT.token(), List.of(read, read), timeout),
+            client.sendGroupRequest(
+                GroupRequest.heartbeat(0, "g", "m").withSelection(Selection.of(table)), timeout));
+    for (CompletableFuture<?> result : requests) {
+      assertThatThrownBy(result::join)
+          .cause()
+          .hasFieldOrPropertyWithValue("code", ErrorCode.UNSUPPORTED);
+    }
+    assertThatThrownBy(() -> client.subscribe(request).poll(Duration.ofSeconds(50)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST)
+        .hasMessageContaining("does not support selections");
+    assertThat(resumed.pollBatch()).isNull();
   }
 
   @Test

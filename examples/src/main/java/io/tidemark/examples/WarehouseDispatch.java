@@ -11,7 +11,9 @@ import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.MultiReadResult;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TableSelection;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
@@ -42,6 +44,17 @@ public final class WarehouseDispatch implements EventHandler {
   private static final TableName ORDERS = TableName.parse("shop.orders");
   private static final String ITEMS = "shop.items";
   private static final String PAYMENTS = "shop.payments";
+
+  /** Only the changes that can make an order ready, and only the columns that the handler uses. */
+  static final Selection SELECTION =
+      Selection.of(
+          TableSelection.of(ORDERS)
+              .where("status", "PAID", "DISPATCHED")
+              .changed("status", "total")
+              .columns("status"),
+          TableSelection.of(ITEMS).changed("order_id", "in_stock").columns("order_id"),
+          TableSelection.of(PAYMENTS).changed("order_id", "amount").columns("order_id"));
+
   private static final String CLAIM_SQL =
       """
       UPDATE shop.orders SET status = 'DISPATCHED'
@@ -70,12 +83,7 @@ public final class WarehouseDispatch implements EventHandler {
         ClientConfigFile.load(Path.of(arguments.length > 0 ? arguments[0] : "client.json"));
     GroupOptions options = GroupOptions.of("warehouse-dispatch").withParallelism(8);
     SubscriptionRequest request =
-        SubscriptionRequest.builder()
-            .table(ORDERS)
-            .table(ITEMS)
-            .table(PAYMENTS)
-            .from(StartPosition.earliest())
-            .build();
+        SubscriptionRequest.builder().select(SELECTION).from(StartPosition.earliest()).build();
     try (TidemarkClient client = TidemarkClient.connect(config, ClientOptions.DEFAULTS);
         JdbcClient jdbc = JdbcClient.connect(config, JdbcOptions.DEFAULTS)) {
       var handler =
@@ -120,9 +128,9 @@ public final class WarehouseDispatch implements EventHandler {
         client.read(
             token,
             List.of(
-                ReadRequest.of(ORDERS, List.of(Key.of(orderId))),
-                ReadRequest.ofWhere(ITEMS, "order_id", orderId),
-                ReadRequest.ofWhere(PAYMENTS, "order_id", orderId)));
+                ReadRequest.of(ORDERS, List.of(Key.of(orderId))).withColumns("status", "total"),
+                ReadRequest.ofWhere(ITEMS, "order_id", orderId).withColumns("in_stock"),
+                ReadRequest.ofWhere(PAYMENTS, "order_id", orderId).withColumns("amount")));
     Row order = result.getFirstRow(0);
     if (order == null || !hasStatus(order, "PAID")) {
       return;

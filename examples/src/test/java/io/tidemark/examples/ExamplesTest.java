@@ -3,12 +3,15 @@ package io.tidemark.examples;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.InMemoryClient;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +89,27 @@ class ExamplesTest {
     client.deleteRow(0, "shop.orders", Key.of(1));
     dispatch.handleEvent(claim);
     assertThat(instructions).containsExactly("dispatch order 1");
+  }
+
+  @Test
+  void dispatchReceivesOnlyTheChangesThatItNeeds() throws Exception {
+    var request = SubscriptionRequest.builder().select(WarehouseDispatch.SELECTION).build();
+    try (Subscription subscription = client.subscribe(request)) {
+      client.putRow(0, "shop.orders", 1, "lamp", "20.00", "NEW");
+      client.putRow(0, "shop.orders", 1, "lamp", "20.00", "PAID");
+      client.putRow(0, "shop.orders", 1, "red lamp", "20.00", "PAID");
+      client.putRow(0, "shop.payments", 7, 1, "20.00");
+      client.putRow(0, "shop.orders", 1, "red lamp", "20.00", "DISPATCHED");
+
+      List<ChangeEvent> events = subscription.poll(Duration.ZERO);
+      assertThat(events)
+          .extracting(event -> event.after().getValues())
+          .containsExactly(List.of("PAID"), List.of(1L), List.of("DISPATCHED"));
+      for (ChangeEvent event : events) {
+        dispatch.handleEvent(event);
+      }
+      assertThat(instructions).containsExactly("dispatch order 1");
+    }
   }
 
   @Test

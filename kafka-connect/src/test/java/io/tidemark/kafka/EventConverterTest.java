@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.debezium.transforms.outbox.EventRouter;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
+import io.tidemark.protocol.TableSelection;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Column;
@@ -26,6 +27,7 @@ import org.apache.avro.SchemaBuilder;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +64,31 @@ class EventConverterTest {
         convertRow(Map.of(), Operation.CASCADE, createRow("items", ID, 1)).get(0).valueSchema();
     assertThat(schema.name()).isEqualTo("__tidemark_cascade.p.shop.items.Cascade");
     validateAvroNames(schema);
+  }
+
+  @Test
+  void keepsTheWholeKeyWhenASelectionOmitsItsColumns() {
+    var table =
+        new TableSchema(
+            new TableName("shop", "t"),
+            List.of(ID, Column.of("status", ColumnType.TEXT), Column.of("region", ColumnType.TEXT)),
+            List.of(2, 0));
+    ChangeEvent event =
+        ChangeEvent.forSnapshot(
+            new Token(1, 0, 1, 0), Row.of(table, 7, "NEW", "eu"), TransactionInfo.forSnapshot(5));
+    List<TopicMessage> messages = new ArrayList<>();
+    var converter =
+        new EventConverter(ShardConverterTest.createConfig(Map.of()), InstantSource.system());
+    converter.convertEvent(event, messages);
+    converter.convertEvent(
+        TableSelection.of("shop.t").columns("status", "id").bindTo(table).projectEvent(event),
+        messages);
+
+    SourceRecord projected = messages.get(1).toRecord(Map.of(), Map.of());
+    assertThat(projected.key())
+        .isEqualTo(messages.get(0).key())
+        .hasToString("Struct{region=eu,id=7}");
+    assertThat(((Struct) projected.value()).get("after")).hasToString("Struct{id=7,status=NEW}");
   }
 
   @Test

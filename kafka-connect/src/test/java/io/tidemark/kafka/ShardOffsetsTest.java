@@ -30,6 +30,30 @@ class ShardOffsetsTest {
   }
 
   @Test
+  void anotherSelectionCountsAsAddedTables() {
+    String first = "[{\"table\":\"shop.orders\",\"where\":{\"tenant\":[1,2]}}]";
+    storeOffset(createOffsets(0, 1, Map.of("select", first)));
+
+    assertThat(
+            createOffsets(0, 1, Map.of("select", first.replace("1,2", "2, 1")))
+                .restoreStart(storage))
+        .isEqualTo(StartPosition.after(TOKEN));
+    String second = first.replace("2", "3");
+    for (var settings : List.of(Map.of("select", second), Map.of("tables", "shop.orders"))) {
+      assertThatThrownBy(() -> createOffsets(0, 1, settings).restoreStart(storage))
+          .hasMessageContainingAll("'select'", "added.tables.mode");
+    }
+    assertThat(
+            createOffsets(0, 1, Map.of("select", second, "added.tables.mode", "snapshot"))
+                .restoreStart(storage))
+        .isEqualTo(StartPosition.snapshotAfter(TOKEN));
+    assertThatThrownBy(() -> createOffsets(0, 1, Map.of("select", first, "tables", "shop.orders")))
+        .hasMessageContaining("select contradicts tables");
+    assertThatThrownBy(() -> createOffsets(0, 1, Map.of("select", "[{}]")))
+        .hasMessageContaining("without the field 'table'");
+  }
+
+  @Test
   void onlyAnAddedShardStartsAtItsFirstEvent() {
     Map<String, String> settings = Map.of("snapshot.mode", "no_data");
     storeOffset(createOffsets(0, 2, settings));

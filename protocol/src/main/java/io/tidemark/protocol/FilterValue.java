@@ -44,20 +44,26 @@ record FilterValue(@Nullable Object value) implements Comparable<FilterValue> {
 
   /** Returns the bytes that a row has for this value, or throws IllegalArgumentException. */
   Key encodeFor(Column column) {
+    ValueKind kind = column.type().getValueKind();
     Object converted = value;
-    if (value instanceof BigDecimal && column.type().isFloatingPoint()) {
+    if (value instanceof BigDecimal) {
+      if (kind == ValueKind.TEXT || kind == ValueKind.BYTES) {
+        throw createError(column, "expected a string, got " + this);
+      }
       converted = toString(); // The range of a DOUBLE exceeds that of a DECIMAL.
-    } else if (value instanceof String text && column.type().getValueKind() == ValueKind.BYTES) {
+    } else if (value instanceof String text && kind == ValueKind.BYTES) {
       try {
         converted = Base64.getDecoder().decode(text);
       } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(
-            "invalid value for %s column '%s': expected base64"
-                .formatted(column.type(), column.name()),
-            e);
+        throw createError(column, "expected base64: " + e.getMessage());
       }
     }
     return Key.fromValues(List.of(column), Collections.singleton(converted));
+  }
+
+  private static IllegalArgumentException createError(Column column, String problem) {
+    return new IllegalArgumentException(
+        "invalid value for %s column '%s': %s".formatted(column.type(), column.name(), problem));
   }
 
   @Override

@@ -15,8 +15,21 @@ import org.jspecify.annotations.Nullable;
  * accept the same events. Immutable and thread-safe.
  */
 public final class RowPredicate {
-  /** Requires a column to have one of {@code values}, each in the encoding of a row. Immutable. */
-  public record Condition(int columnIndex, Set<Key> values) {}
+  /**
+   * Requires a column to have one of {@code values}, each in the encoding of a row. Immutable.
+   *
+   * @param valueMask {@link #computeValueMask} of {@code values}
+   */
+  public record Condition(int columnIndex, Set<Key> values, long valueMask) {
+    /** Returns a 64-bit Bloom filter: sets with disjoint masks have no common value. */
+    public static long computeValueMask(Set<Key> values) {
+      long mask = 0;
+      for (Key value : values) {
+        mask |= 1L << (value.hashCode() ^ (value.hashCode() >>> 16));
+      }
+      return mask;
+    }
+  }
 
   private final List<Condition> conditions;
   private final List<Integer> changedIndexes;
@@ -38,7 +51,8 @@ public final class RowPredicate {
               values.stream()
                   .map(value -> value.encodeFor(schema.getColumn(index)))
                   .collect(Collectors.toUnmodifiableSet());
-          conditions.add(new Condition(index, encodedValues));
+          conditions.add(
+              new Condition(index, encodedValues, Condition.computeValueMask(encodedValues)));
         });
     return new RowPredicate(conditions, changed.stream().map(schema::getColumnIndex).toList());
   }

@@ -47,7 +47,10 @@ final class ReferenceSelection {
       }
       for (String field : List.of("changed", "columns")) {
         if (random.nextBoolean()) {
-          element.putArray(field).add(selectRandom(random, COLUMNS)).add(selectRandom(random, COLUMNS));
+          element
+              .putArray(field)
+              .add(selectRandom(random, COLUMNS))
+              .add(selectRandom(random, COLUMNS));
         }
       }
     }

@@ -2,9 +2,6 @@ package io.tidemark.it.selection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.EventLoops;
@@ -20,6 +17,9 @@ import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TableSelection;
 import io.tidemark.protocol.Token;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
@@ -40,8 +40,8 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Counts the bytes and the servers' CPU time of consumers with and without selections, and times
  * replays and snapshots. Run it with {@code -Dit.test=SelectionBenchmark}. The properties {@code
- * rate}, {@code seconds}, {@code rounds}, {@code catchUp} and {@code gateway} change the load. Each consumer has a
- * client of its own, and reads nothing back.
+ * rate}, {@code seconds}, {@code rounds}, {@code catchUp} and {@code gateway} change the load. Each
+ * consumer has a client of its own, and reads nothing back.
  */
 class SelectionBenchmark {
   private static final int TENANT_COUNT = 1000;
@@ -71,7 +71,8 @@ class SelectionBenchmark {
           0,
           "CREATE DATABASE shop",
           "CREATE TABLE shop.orders (id INT PRIMARY KEY, tenant INT, status VARCHAR(9) DEFAULT 'NEW', c1 INT DEFAULT 1,"
-              + " c2 INT DEFAULT 2, c3 INT DEFAULT 3, c4 INT DEFAULT 4, c5 INT DEFAULT 5, note VARCHAR(300))");
+              + " c2 INT DEFAULT 2, c3 INT DEFAULT 3, c4 INT DEFAULT 4, c5 INT DEFAULT 5, note VARCHAR(300))",
+          "CREATE TABLE shop.other LIKE shop.orders");
       if (Boolean.getBoolean("gateway")) {
         Gateways.issueCertificate(cluster, certificateDirectory);
         var address = new ClientConfig.Gateway("127.0.0.1:" + TestPorts.reservePort(), true);
@@ -97,7 +98,10 @@ class SelectionBenchmark {
         measureLive("1000 tenants", TENANT_COUNT, 1, index -> ORDERS.where("tenant", index));
         measureLive("100 projections", 100, 100, index -> ORDERS.columns(selectColumns(index + 1)));
       }
-      if (Boolean.parseBoolean(System.getProperty("catchUp", "true"))) { measureCatchUp(); } } finally {
+      if (Boolean.parseBoolean(System.getProperty("catchUp", "true"))) {
+        measureCatchUp();
+      }
+    } finally {
       if (gateway != null) {
         gateway.destroyForcibly();
       }
@@ -111,33 +115,39 @@ class SelectionBenchmark {
     try (var eventLoops = new EventLoops(2, this::allocateFrame)) {
       List<CompletableFuture<Void>> starts = new ArrayList<>();
       for (int index = 0; index < consumerCount; index++) {
-        clients.add(TidemarkClient.connect(config, ClientOptions.DEFAULTS.withEventLoops(eventLoops)));
+        clients.add(
+            TidemarkClient.connect(config, ClientOptions.DEFAULTS.withEventLoops(eventLoops)));
         Subscription subscription =
-            clients.get(index).subscribe(SubscriptionRequest.builder().select(selections.apply(index)).build());
+            clients
+                .get(index)
+                .subscribe(SubscriptionRequest.builder().select(selections.apply(index)).build());
         subscription.setReadableListener(() -> countEvents(subscription));
         starts.add(subscription.whenStarted());
         if (index % 50 == 49) {
           starts.forEach(CompletableFuture::join);
         }
       }
-      writeRows(4, copyCount);
+      writeRows("orders", 4, copyCount);
       receivedBytes.reset();
       long startNs = System.nanoTime();
       Duration idleStartTime = getIoThreadTime();
-Thread.sleep(3000);
-double idleCores = (double) getIoThreadTime().minus(idleStartTime).toNanos() / (System.nanoTime() - startNs);
+      writeRows("other", 4, 0);
+      double idleCores =
+          (double) getIoThreadTime().minus(idleStartTime).toNanos() / (System.nanoTime() - startNs);
       double idleBytesPerNs = (double) receivedBytes.sumThenReset() / (System.nanoTime() - startNs);
       rowBytes.reset();
       Duration startCpuTime = getServerCpuTime();
-Duration startIoTime = getIoThreadTime();
+      Duration startIoTime = getIoThreadTime();
       startNs = System.nanoTime();
-      writeRows(SECONDS, copyCount);
+      writeRows("orders", SECONDS, copyCount);
       long durationNs = System.nanoTime() - startNs;
       System.out.printf(
-          "RESULT %s: %.0f tx/s, %.3f server cores, %.3f of them on I/O threads (%.3f idle), %d bytes received, %d row bytes, %.0f bytes of an idle period as long%n",
+          "RESULT %s: %.0f tx/s, %.3f server cores, %.3f of them on I/O threads (%.3f without events), %d bytes received, %d row bytes, %.0f bytes of as long a period of writes to another table%n",
           name,
           1e9 * RATE * SECONDS / durationNs,
-          (double) getServerCpuTime().minus(startCpuTime).toNanos() / durationNs, (double) getIoThreadTime().minus(startIoTime).toNanos() / durationNs, idleCores,
+          (double) getServerCpuTime().minus(startCpuTime).toNanos() / durationNs,
+          (double) getIoThreadTime().minus(startIoTime).toNanos() / durationNs,
+          idleCores,
           receivedBytes.sum(),
           rowBytes.sum(),
           idleBytesPerNs * durationNs);
@@ -151,13 +161,14 @@ Duration startIoTime = getIoThreadTime();
       try (Connection connection = cluster.openPrimaryConnection(0);
           Statement statement = connection.createStatement()) {
         for (int count = 0; count < 2000; count++) {
-          statement.execute(formatInsert(200));
+          statement.execute(formatInsert("orders", 200));
         }
       }
       Token end = cluster.getCommitToken(client, 0);
       for (int round = 0; round < ROUND_COUNT; round++) {
         for (StartPosition from : List.of(StartPosition.after(start), StartPosition.snapshot())) {
-          for (TableSelection table : List.of(ORDERS, ORDERS.where("tenant", 7), ORDERS.columns("status"))) {
+          for (TableSelection table :
+              List.of(ORDERS, ORDERS.where("tenant", 7), ORDERS.columns("status"))) {
             timeCatchUp(client, table, from, end);
           }
         }
@@ -165,7 +176,8 @@ Duration startIoTime = getIoThreadTime();
     }
   }
 
-  private void timeCatchUp(TidemarkClient client, TableSelection table, StartPosition from, Token end)
+  private void timeCatchUp(
+      TidemarkClient client, TableSelection table, StartPosition from, Token end)
       throws InterruptedException {
     long startNs = System.nanoTime();
     long count = 0;
@@ -186,7 +198,7 @@ Duration startIoTime = getIoThreadTime();
   }
 
   /** Commits one row per transaction, and waits until each has arrived {@code copyCount} times. */
-  private void writeRows(int seconds, int copyCount) throws Exception {
+  private void writeRows(String table, int seconds, int copyCount) throws Exception {
     eventCount.reset();
     int writerCount = 10;
     long startNs = System.nanoTime();
@@ -199,7 +211,7 @@ Duration startIoTime = getIoThreadTime();
                 Statement statement = connection.createStatement()) {
               for (int index = firstIndex; index < RATE * seconds; index += writerCount) {
                 LockSupport.parkNanos(startNs + 1_000_000_000L * index / RATE - System.nanoTime());
-                statement.execute(formatInsert(1));
+                statement.execute(formatInsert(table, 1));
               }
             } catch (Exception e) {
               throw new IllegalStateException("a writer failed", e);
@@ -213,7 +225,7 @@ Duration startIoTime = getIoThreadTime();
     assertThat(eventCount.sum()).isEqualTo(expectedCount);
   }
 
-  private synchronized String formatInsert(int rowCount) {
+  private synchronized String formatInsert(String table, int rowCount) {
     List<String> rows = new ArrayList<>();
     byte[] note = new byte[125];
     while (rows.size() < rowCount) {
@@ -222,7 +234,7 @@ Duration startIoTime = getIoThreadTime();
       int tenant = (int) (TENANT_COUNT * Math.pow(random.nextDouble(), 3));
       rows.add("(%d, %d, '%s')".formatted(nextId++, tenant, HexFormat.of().formatHex(note)));
     }
-    return "INSERT shop.orders (id, tenant, note) VALUES " + String.join(",", rows);
+    return "INSERT shop." + table + " (id, tenant, note) VALUES " + String.join(",", rows);
   }
 
   private void countEvents(Subscription subscription) {
@@ -253,7 +265,8 @@ Duration startIoTime = getIoThreadTime();
         for (Path thread : threads) {
           try {
             if (Files.readString(thread.resolve("comm")).startsWith("tidemark-binary")) {
-              totalNs += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]);
+              totalNs +=
+                  Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]);
             }
           } catch (NoSuchFileException expected) {
             // The thread has ended, which an I/O thread never does.

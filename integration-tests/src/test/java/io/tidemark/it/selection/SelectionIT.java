@@ -114,7 +114,8 @@ class SelectionIT {
     Map<Subscription, JsonNode> selectionsByStream = new HashMap<>();
     for (int index = 0; index < 40; index++) {
       JsonNode selection = ReferenceSelection.createRandom(random, tables);
-      selectionsByStream.put(subscribe(index, selection.toString(), StartPosition.after(start)), selection);
+      selectionsByStream.put(
+          subscribe(index, selection.toString(), StartPosition.after(start)), selection);
     }
 
     writeRandomRows(random, tables);
@@ -124,7 +125,9 @@ class SelectionIT {
         "DELETE FROM shop.tenants WHERE id = 2",
         "INSERT shop.tenants VALUES (2)",
         // A transaction that is too large for the decoded tail.
-        "INSERT shop.second " + SERIES + " SELECT 1000 + n, n % 4, 'PAID', 1.5, REPEAT('x', 600) FROM series WHERE n < 3000");
+        "INSERT shop.second "
+            + SERIES
+            + " SELECT 1000 + n, n % 4, 'PAID', 1.5, REPEAT('x', 600) FROM series WHERE n < 3000");
     writeRandomRows(random, tables);
     String primaryId = cluster.waitForPrimary(0).id();
     cluster.killNode(primaryId);
@@ -196,7 +199,8 @@ class SelectionIT {
         0,
         "CREATE TABLE shop.busy " + COLUMNS,
         "INSERT shop.busy " + SERIES + " SELECT n, n % 7, 'NEW', 0, '' FROM series");
-    String selection = "[{\"table\":\"shop.busy\",\"where\":{\"tenant\":[1,2]},\"changed\":[\"status\"]}]";
+    String selection =
+        "[{\"table\":\"shop.busy\",\"where\":{\"tenant\":[1,2]},\"changed\":[\"status\"]}]";
     try (Subscription subscription =
         client.subscribe(
             SubscriptionRequest.builder()
@@ -206,7 +210,8 @@ class SelectionIT {
                 .build())) {
       List<ChangeEvent> events = new ArrayList<>();
       // Without credit the snapshot cannot end before these updates.
-      for (EventBatch batch; (batch = subscription.pollBatch(TestCluster.TIMEOUT)).snapshot() != null; ) {
+      for (EventBatch batch;
+          (batch = subscription.pollBatch(TestCluster.TIMEOUT)).snapshot() != null; ) {
         events.addAll(batch.events());
         if (batch.events().stream().anyMatch(event -> event.operation() == Operation.READ)) {
           cluster.executeSql(0, "UPDATE shop.busy SET total = total + 1 WHERE id % 2000 = 1");
@@ -217,7 +222,9 @@ class SelectionIT {
           .isEqualTo(listSelectedIds(10_000));
 
       cluster.executeSql(
-          0, "UPDATE shop.busy SET note = 'a' WHERE id = 1", "UPDATE shop.busy SET status = 'PAID' WHERE id = 2");
+          0,
+          "UPDATE shop.busy SET note = 'a' WHERE id = 1",
+          "UPDATE shop.busy SET status = 'PAID' WHERE id = 2");
       assertThat(readJsonUntil(subscription, cluster.getCommitToken(client, 0)))
           .extracting(event -> event.at("/key/id").asInt())
           .containsExactly(2);
@@ -237,16 +244,20 @@ class SelectionIT {
     List<Runnable> checks = new ArrayList<>();
     for (Map.Entry<String, String> entry : namesBySelection.entrySet()) {
       for (String from : List.of("latest", "earliest", "snapshot", token.toString())) {
-        Subscription subscription = subscribe(checks.size(), entry.getKey(), StartPosition.parse(from));
+        Subscription subscription =
+            subscribe(checks.size(), entry.getKey(), StartPosition.parse(from));
         CompletableFuture<HttpResponse<String>> response =
             cluster
                 .getHttpClient()
                 .sendAsync(
-                    cluster.newHttpRequest("s0-a", "/v1/events?" + formatQuery(entry.getKey(), from)).build(),
+                    cluster
+                        .newHttpRequest("s0-a", "/v1/events?" + formatQuery(entry.getKey(), from))
+                        .build(),
                     HttpResponse.BodyHandlers.ofString());
         checks.add(
             () -> {
-              assertThatThrownBy(() -> subscription.pollBatch(TestCluster.TIMEOUT), "%s from %s", entry, from)
+              assertThatThrownBy(
+                      () -> subscription.pollBatch(TestCluster.TIMEOUT), "%s from %s", entry, from)
                   .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST)
                   .hasMessageContaining(entry.getValue());
               assertThat(response.join().statusCode()).isEqualTo(400);
@@ -256,7 +267,8 @@ class SelectionIT {
     }
     checks.forEach(Runnable::run);
 
-    String values = IntStream.range(0, 4000).mapToObj(String::valueOf).collect(Collectors.joining(","));
+    String values =
+        IntStream.range(0, 4000).mapToObj(String::valueOf).collect(Collectors.joining(","));
     String oversized = "[{\"table\":\"shop.quiet\",\"where\":{\"id\":[" + values + "]}}]";
     HttpResponse<String> response = sendGet("/v1/events?" + formatQuery(oversized, "latest"));
     assertThat(response.statusCode()).isEqualTo(413);
@@ -268,7 +280,8 @@ class SelectionIT {
     cluster.executeSql(0, "CREATE TABLE shop.altered " + COLUMNS);
     StartPosition start = StartPosition.after(cluster.getCommitToken(client, 0));
     String selection = "[{\"table\":\"shop.altered\",\"where\":{\"tenant\":1}}]";
-    List<Subscription> streams = new ArrayList<>(List.of(subscribe(0, selection, start), subscribe(1, selection, start)));
+    List<Subscription> streams =
+        new ArrayList<>(List.of(subscribe(0, selection, start), subscribe(1, selection, start)));
     streams.forEach(stream -> stream.whenStarted().join());
     cluster.executeSql(
         0,
@@ -283,37 +296,50 @@ class SelectionIT {
       assertThatThrownBy(
               () -> {
                 while (operations.size() < 3) {
-                  stream.poll(TestCluster.TIMEOUT).forEach(event -> operations.add(event.operation()));
+                  stream
+                      .poll(TestCluster.TIMEOUT)
+                      .forEach(event -> operations.add(event.operation()));
                 }
               })
           .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST)
           .hasMessageContaining("VARCHAR column 'tenant'");
       assertThat(operations).containsExactly(Operation.CREATE, Operation.DDL);
-      Subscription corrected = subscribe(0, selection.replace(":1}", ":\"1\"}"), stream.getResumePositions().get(0));
-      assertThat(readJsonUntil(corrected, end)).extracting(event -> event.at("/key/id").asInt()).containsExactly(3);
+      Subscription corrected =
+          subscribe(0, selection.replace(":1}", ":\"1\"}"), stream.getResumePositions().get(0));
+      assertThat(readJsonUntil(corrected, end))
+          .extracting(event -> event.at("/key/id").asInt())
+          .containsExactly(3);
     }
   }
 
   @Test
   void readsReturnExactlyTheirColumnsWhateverRowTheClientHolds() throws Exception {
-    cluster.executeSql(0, "CREATE TABLE shop.items " + COLUMNS, "CREATE INDEX tenant ON shop.items (tenant)");
+    cluster.executeSql(
+        0, "CREATE TABLE shop.items " + COLUMNS, "CREATE INDEX tenant ON shop.items (tenant)");
     String selection = "[{\"table\":\"shop.items\",\"columns\":[\"status\"]}]";
     for (int id = 0; id < 2; id++) {
       TidemarkClient reader = selectClient(id);
       Token before = cluster.getCommitToken(client, 0);
       reader.readRow(before, "shop.items", Key.of(id)); // Makes the server cache the table.
       try (Subscription subscription = subscribe(id, selection, StartPosition.after(before))) {
-        cluster.executeSql(0, "INSERT shop.items VALUES (" + id + ", " + id + ", 'NEW', 2, 'secret')");
+        cluster.executeSql(
+            0, "INSERT shop.items VALUES (" + id + ", " + id + ", 'NEW', 2, 'secret')");
         ChangeEvent event = subscription.poll(TestCluster.TIMEOUT).get(0);
         // The second round is answered from the cache.
         for (int round = 0; round < 2; round++) {
           assertThat(reader.readColumns(event, "status")).isEqualTo(event.after());
-          assertThat(reader.readColumns(event, "note", "TENANT").getValues()).containsExactly((long) id, "secret");
+          assertThat(reader.readColumns(event, "note", "TENANT").getValues())
+              .containsExactly((long) id, "secret");
           assertThat(reader.readRow(event).getValues()).hasSize(5);
           ReadRequest where = ReadRequest.ofWhere("shop.items", "tenant", id);
           ReadRequest byKey = ReadRequest.of("shop.items", event.key(), Key.of(9));
-          var result = reader.read(event.token(), List.of(where.withColumns("note"), byKey.withColumns("status"), where));
-          assertThat(result.getRows(0)).extracting(Row::getValues).containsExactly(List.of("secret"));
+          var result =
+              reader.read(
+                  event.token(),
+                  List.of(where.withColumns("note"), byKey.withColumns("status"), where));
+          assertThat(result.getRows(0))
+              .extracting(Row::getValues)
+              .containsExactly(List.of("secret"));
           assertThat(result.results().get(1).rows()).containsExactly(event.after(), null);
           assertThat(result.getFirstRow(2).getValues()).hasSize(5);
         }
@@ -323,15 +349,26 @@ class SelectionIT {
       }
     }
     String token = cluster.getCommitToken(client, 0).toString();
-    String body = "{\"token\":\"%s\",\"table\":\"shop.items\",\"keys\":[{\"id\":1}],\"columns\":%s}";
+    String body =
+        "{\"token\":\"%s\",\"table\":\"shop.items\",\"keys\":[{\"id\":1}],\"columns\":%s}";
     assertThat(cluster.postJson("s0-a", "/v1/read", body.formatted(token, "[\"note\"]")).body())
         .contains("\"rows\":[{\"note\":\"secret\"}]");
     for (String columns : List.of("[\"email\"]", "[]", "\"note\"", "[1]")) {
-      assertThat(cluster.postJson("s0-a", "/v1/read", body.formatted(token, columns)).statusCode()).isEqualTo(400);
+      assertThat(cluster.postJson("s0-a", "/v1/read", body.formatted(token, columns)).statusCode())
+          .isEqualTo(400);
     }
-    assertThat(cluster.runCommand("read", "--token", token, "--table=shop.items", "--key=1", "--column=status").assertSuccess().stdout())
+    assertThat(
+            cluster
+                .runCommand(
+                    "read", "--token", token, "--table=shop.items", "--key=1", "--column=status")
+                .assertSuccess()
+                .stdout())
         .contains("\"rows\":[{\"status\":\"NEW\"}]");
-    assertThat(cluster.runCommand("tail", "--from=snapshot", "-n", 1, "--select", selection).assertSuccess().stdout())
+    assertThat(
+            cluster
+                .runCommand("tail", "--from=snapshot", "-n", 1, "--select", selection)
+                .assertSuccess()
+                .stdout())
         .contains("\"key\":{\"id\":0}", "\"after\":{\"status\":\"NEW\"}");
   }
 
@@ -374,7 +411,8 @@ class SelectionIT {
         "CREATE TABLE shop.unkeyed (note TEXT)");
     for (var replica : cluster.getReplicas(0)) {
       cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.unkeyed", "0");
-      HttpResponse<String> response = cluster.sendHttpRequest(cluster.newHttpRequest(replica.id(), "/v1/tables/shop.a%20b"));
+      HttpResponse<String> response =
+          cluster.sendHttpRequest(cluster.newHttpRequest(replica.id(), "/v1/tables/shop.a%20b"));
       assertThat(Json.MAPPER.readTree(response.body()))
           .isEqualTo(
               Json.MAPPER.readTree(
@@ -418,22 +456,36 @@ class SelectionIT {
         String total = random.nextInt(3) + ".5";
         int id = random.nextInt(30);
         String assignment =
-            selectRandom(random, List.of("tenant = " + tenant, "status = " + status, "total = " + total, "note = '" + count + "'"));
+            selectRandom(
+                random,
+                List.of(
+                    "tenant = " + tenant,
+                    "status = " + status,
+                    "total = " + total,
+                    "note = '" + count + "'"));
         statement.execute(
             switch (random.nextInt(8)) {
               case 0 -> "DELETE FROM %s WHERE id = %d".formatted(table, id);
-              case 1 -> "UPDATE IGNORE %s SET id = %d WHERE id = %d".formatted(table, random.nextInt(30), id);
+              case 1 ->
+                  "UPDATE IGNORE %s SET id = %d WHERE id = %d"
+                      .formatted(table, random.nextInt(30), id);
               case 2, 3, 4 ->
                   "INSERT IGNORE %s (id, tenant, status, total) VALUES (%d, %s, %s, %s)"
                       .formatted(table, id, tenant, status, total);
-              default -> "UPDATE %s SET %s WHERE id BETWEEN %d AND %d".formatted(table, assignment, id, id + 3);
+              default ->
+                  "UPDATE %s SET %s WHERE id BETWEEN %d AND %d"
+                      .formatted(table, assignment, id, id + 3);
             });
       }
     }
   }
 
   private static List<Long> listSelectedIds(int rowCount) {
-    return IntStream.range(0, rowCount).filter(id -> id % 7 == 1 || id % 7 == 2).asLongStream().boxed().toList();
+    return IntStream.range(0, rowCount)
+        .filter(id -> id % 7 == 1 || id % 7 == 2)
+        .asLongStream()
+        .boxed()
+        .toList();
   }
 
   /** Returns {@code maxCount} rows, or fewer if the snapshot ends. */
@@ -442,7 +494,9 @@ class SelectionIT {
     List<ChangeEvent> rows = new ArrayList<>();
     while (rows.size() < maxCount) {
       EventBatch batch = subscription.pollBatch(TestCluster.TIMEOUT);
-      batch.events().stream().filter(event -> event.operation() == Operation.READ).forEach(rows::add);
+      batch.events().stream()
+          .filter(event -> event.operation() == Operation.READ)
+          .forEach(rows::add);
       if (batch.snapshot() == null) {
         break;
       }
@@ -470,7 +524,8 @@ class SelectionIT {
 
   private static Subscription subscribe(int index, String selection, StartPosition start) {
     return selectClient(index)
-        .subscribe(SubscriptionRequest.builder().select(Selection.parse(selection)).from(start).build());
+        .subscribe(
+            SubscriptionRequest.builder().select(Selection.parse(selection)).from(start).build());
   }
 
   private static HttpEventStream openHttpStream(String nodeId, String selection, String from)

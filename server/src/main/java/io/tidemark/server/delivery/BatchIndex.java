@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The events of one binary batch, divided into {@link RowGroup}s and all others. Thread-safe. */
 final class BatchIndex {
-  private record GroupKey(TableSchema schema, boolean hasCommonKeyCollations) {}
 
   final RowGroup[] groups;
 
@@ -19,27 +18,26 @@ final class BatchIndex {
   private final @Nullable RowGroup[] groupsByEvent;
 
   BatchIndex(EncodedBatch batch, LongConsumer memoryListener) {
-    Map<GroupKey, BitSet> indexesByGroup = new LinkedHashMap<>();
+    Map<Long, BitSet> indexesByGroup = new LinkedHashMap<>();
     for (int index = 0; index < batch.getEventCount(); index++) {
       TableSchema schema = batch.getRowSchema(index);
       if (schema == null) {
         otherEventIndexes.set(index);
       } else {
         indexesByGroup
-            .computeIfAbsent(
-                new GroupKey(schema, schema.hasCommonKeyCollations()), unused -> new BitSet())
+            .computeIfAbsent(RowGroup.computeSchemaKey(schema), unused -> new BitSet())
             .set(index);
       }
     }
     groups =
-        indexesByGroup.entrySet().stream()
-            .map(
-                entry ->
-                    new RowGroup(batch, entry.getKey().schema(), entry.getValue(), memoryListener))
+        indexesByGroup.values().stream()
+            .map(indexes -> new RowGroup(batch, indexes, memoryListener))
             .toArray(RowGroup[]::new);
     groupsByEvent = new RowGroup[batch.getEventCount()];
     for (RowGroup group : groups) {
-      group.eventIndexes.stream().forEach(index -> groupsByEvent[index] = group);
+      for (int index : group.eventIndexesByRow) {
+        groupsByEvent[index] = group;
+      }
     }
   }
 

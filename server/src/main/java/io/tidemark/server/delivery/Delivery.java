@@ -46,6 +46,7 @@ public final class Delivery {
   private Token resumeToken;
   private @Nullable SnapshotProgress snapshot;
   private boolean hasMore;
+  private boolean needsEarlyHeartbeat;
 
   /** Creates a heartbeat at {@code resumeToken}. */
   public Delivery(Token resumeToken) {
@@ -255,6 +256,15 @@ public final class Delivery {
     this.hasMore = hasMore;
   }
 
+  /** Notes that a selection has moved the resume token, although it may have added no event. */
+  void requestEarlyHeartbeat() {
+    needsEarlyHeartbeat = true;
+  }
+
+  boolean needsEarlyHeartbeat() {
+    return needsEarlyHeartbeat;
+  }
+
   /** Resets this instance to a heartbeat at its resume token. */
   public void clear() {
     batches.clear();
@@ -265,6 +275,7 @@ public final class Delivery {
     eventCount = 0;
     snapshot = null;
     hasMore = false;
+    needsEarlyHeartbeat = false;
   }
 
   /**

@@ -9,7 +9,6 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one subscriber's {@link Selection} to binary batches, and adds ranges of shared encodings
@@ -61,12 +60,14 @@ final class EventSelector {
    */
   Token addEvents(
       Delivery delivery, EncodedBatch batch, Token afterToken, Token limitToken, int maxBytes) {
+    if (!format.isJson()) {
+      delivery.requestEarlyHeartbeat();
+    }
     if (batch.getEventCount() == 0) {
       return limitToken;
     }
     BatchIndex batchIndex = indexes.getIndex(batch);
-    selectEvents(batchIndex);
-    if (selectedIndexes.isEmpty()) {
+    if (!selectEvents(batchIndex)) {
       return limitToken;
     }
     int startIndex = batch.findIndexAfter(afterToken);
@@ -97,17 +98,27 @@ final class EventSelector {
     return limitToken;
   }
 
-  /** Selects the events that pass, and those at which the subscription fails. */
-  private void selectEvents(BatchIndex batchIndex) {
+  /**
+   * Selects the events that pass, and those at which the subscription fails. Returns false if there
+   * are none.
+   */
+  private boolean selectEvents(BatchIndex batchIndex) {
     selectedIndexes.clear();
-    selectedIndexes.or(batchIndex.otherEventIndexes);
+    addIndexes(batchIndex.otherEventIndexes);
     for (RowGroup group : batchIndex.groups) {
       Binding binding = getBinding(group);
       if (binding instanceof Accepted accepted) {
-        selectedIndexes.or(group.findMatches(accepted.predicate()));
+        addIndexes(group.findMatches(accepted.predicate()));
       } else if (binding instanceof Failed) {
-        selectedIndexes.or(group.eventIndexes);
+        addIndexes(group.eventIndexes);
       }
+    }
+    return !selectedIndexes.isEmpty();
+  }
+
+  private void addIndexes(BitSet eventIndexes) {
+    if (!eventIndexes.isEmpty()) {
+      selectedIndexes.or(eventIndexes);
     }
   }
 
@@ -126,16 +137,14 @@ final class EventSelector {
   }
 
   private Binding getBinding(RowGroup group) {
-    TableSchema schema = group.schema;
-    // A change of collation keeps the fingerprint, and the projected schema has the hint.
-    long key = schema.hasCommonKeyCollations() ? ~schema.getFingerprint() : schema.getFingerprint();
-    @Nullable Binding binding = bindingsBySchema.get(key);
+    Binding binding = bindingsBySchema.get(group.schemaKey);
     if (binding == null) {
+      TableSchema schema = group.schema;
       if (bindingsBySchema.size() == MAX_BINDING_COUNT) {
         bindingsBySchema.clear();
       }
       binding = filter.accepts(schema.getTable(), group.scope) ? bindTo(schema) : new Rejected();
-      bindingsBySchema.put(key, binding);
+      bindingsBySchema.put(group.schemaKey, binding);
     }
     return binding;
   }

@@ -9,12 +9,20 @@ import org.jspecify.annotations.Nullable;
 public final class HeartbeatSubscription implements ServerSubscription {
   public static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /**
+   * The interval while a selection omits all events. A binary client pings a server that is silent
+   * for 200 ms and probes its standby after 250 ms without progress, which costs more than this
+   * does.
+   */
+  static final long EARLY_HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(160);
+
   private final EventReader reader;
   private final Runnable accessCheck;
   private final LongSupplier clockNs;
   private final StreamMetrics metrics;
   private final Delivery delivery;
   private long lastDeliveryTimeNs;
+  private long intervalNs = HEARTBEAT_INTERVAL_NS;
   private boolean isStarted;
   private boolean isClosed;
 
@@ -40,17 +48,21 @@ public final class HeartbeatSubscription implements ServerSubscription {
     delivery.clear();
     reader.readEvents(delivery, isStarted ? Math.max(1, maxBytes) : 0);
     long nowNs = clockNs.getAsLong();
+    if (delivery.needsEarlyHeartbeat()) {
+      intervalNs = EARLY_HEARTBEAT_INTERVAL_NS;
+    }
     boolean isDue =
         !isStarted
             || delivery.getEventCount() > 0
             || delivery.hasMore()
             || (wasInSnapshot && delivery.getSnapshot() == null)
-            || nowNs - lastDeliveryTimeNs >= HEARTBEAT_INTERVAL_NS;
+            || nowNs - lastDeliveryTimeNs >= intervalNs;
     if (!isDue) {
       return null;
     }
     isStarted = true;
     lastDeliveryTimeNs = nowNs;
+    intervalNs = HEARTBEAT_INTERVAL_NS;
     metrics.deliveredEventCount().add(delivery.getEventCount());
     return delivery;
   }

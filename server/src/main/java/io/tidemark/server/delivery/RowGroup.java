@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -46,29 +47,51 @@ final class RowGroup {
     }
   }
 
+  /**
+   * The events by their values in one column.
+   *
+   * @param valueMask the union of {@link RowPredicate.Condition#computeValueMask} of those values
+   * @param previous the index that was created before this one
+   */
+  private record ColumnIndex(
+      int columnIndex,
+      long valueMask,
+      Map<Key, Postings> postingsByValue,
+      @Nullable ColumnIndex previous) {}
+
   final TableSchema schema;
   final EventScope scope;
+
+  /** Identifies the schema with its collation hint, which the fingerprint does not cover. */
+  final long schemaKey;
 
   /** The batch's indexes of this group's events. */
   final BitSet eventIndexes;
 
+  /** The same indexes, in order. Not modified. */
+  final int[] eventIndexesByRow;
+
   private final EncodedBatch batch;
-  private final int[] eventIndexesByRow;
   private final LongConsumer memoryListener;
-  private final Map<Integer, Map<Key, Postings>> indexesByColumn = new ConcurrentHashMap<>(2);
+
   private final Map<RowPredicate, BitSet> matchesByPredicate = new ConcurrentHashMap<>(2);
   private final Map<Encoding, EncodedBatch> batchesByEncoding = new ConcurrentHashMap<>(2);
+  private volatile @Nullable ColumnIndex lastColumnIndex;
   private @Nullable List<ChangeEvent> decodedEvents;
 
   /** Creates a group that reports the size of each derived object to {@code memoryListener}. */
-  RowGroup(
-      EncodedBatch batch, TableSchema schema, BitSet eventIndexes, LongConsumer memoryListener) {
+  RowGroup(EncodedBatch batch, BitSet eventIndexes, LongConsumer memoryListener) {
     this.batch = batch;
-    this.schema = schema;
+    this.schema = Objects.requireNonNull(batch.getSchema(eventIndexes.nextSetBit(0)));
+    this.schemaKey = computeSchemaKey(schema);
     this.scope = batch.getScope(eventIndexes.nextSetBit(0));
     this.eventIndexes = eventIndexes;
     this.eventIndexesByRow = eventIndexes.stream().toArray();
     this.memoryListener = memoryListener;
+  }
+
+  static long computeSchemaKey(TableSchema schema) {
+    return schema.hasCommonKeyCollations() ? ~schema.getFingerprint() : schema.getFingerprint();
   }
 
   /** Returns the index in this group's encodings of the batch's event {@code eventIndex}. */
@@ -81,7 +104,8 @@ final class RowGroup {
     if (predicate.acceptsAll()) {
       return eventIndexes;
     }
-    // Most subscribers of a tenant end here, after one hash lookup and without an entry.
+    // Most subscribers of a tenant end here, after one mask test or hash lookup and without an
+    // entry.
     List<Postings> candidates = null;
     List<RowPredicate.Condition> conditions = predicate.getConditions();
     for (int index = 0; index < conditions.size(); index++) {
@@ -115,11 +139,13 @@ final class RowGroup {
   }
 
   private List<Postings> findPostings(RowPredicate.Condition condition) {
-    Map<Key, Postings> postingsByValue = indexesByColumn.get(condition.columnIndex());
-    if (postingsByValue == null) {
-      postingsByValue = indexesByColumn.computeIfAbsent(condition.columnIndex(), this::indexColumn);
-    }
+    ColumnIndex index = findIndex(condition.columnIndex());
+    index = index != null ? index : indexColumn(condition.columnIndex());
     List<Postings> found = List.of();
+    if ((index.valueMask() & condition.valueMask()) == 0) {
+      return found;
+    }
+    Map<Key, Postings> postingsByValue = index.postingsByValue();
     boolean hasFewerValues = condition.values().size() <= postingsByValue.size();
     for (Key value : hasFewerValues ? condition.values() : postingsByValue.keySet()) {
       Postings postings =
@@ -155,7 +181,19 @@ final class RowGroup {
     return matches;
   }
 
-  private Map<Key, Postings> indexColumn(int columnIndex) {
+  private @Nullable ColumnIndex findIndex(int columnIndex) {
+    ColumnIndex index = lastColumnIndex;
+    while (index != null && index.columnIndex() != columnIndex) {
+      index = index.previous();
+    }
+    return index;
+  }
+
+  private synchronized ColumnIndex indexColumn(int columnIndex) {
+    ColumnIndex existing = findIndex(columnIndex);
+    if (existing != null) {
+      return existing;
+    }
     Map<Key, Postings> postingsByValue = new HashMap<>();
     List<ChangeEvent> events = getEvents();
     for (int rowIndex = 0; rowIndex < events.size(); rowIndex++) {
@@ -163,7 +201,10 @@ final class RowGroup {
       addImage(postingsByValue, events.get(rowIndex).after(), columnIndex, rowIndex);
     }
     memoryListener.accept(ENTRY_OVERHEAD_BYTES + (long) INDEXED_EVENT_BYTES * events.size());
-    return postingsByValue;
+    long valueMask = RowPredicate.Condition.computeValueMask(postingsByValue.keySet());
+    var index = new ColumnIndex(columnIndex, valueMask, postingsByValue, lastColumnIndex);
+    lastColumnIndex = index;
+    return index;
   }
 
   private static void addImage(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
@@ -232,6 +233,20 @@ class GroupCoordinatorTest {
   private GroupRecord sendHeartbeat(String member) {
     leader.handleHeartbeat(GROUP, member, "key", defineTables("shop.orders")).join();
     return leader.confirmOwner(GROUP, member);
+  }
+
+  @Example
+  void storesTheSelectionWithItsTablesAndRefusesAnother() {
+    Selection selection =
+        Selection.parse(
+            "[{\"table\":\"shop.orders\",\"where\":{\"total\":0.1000000000000000000001}}]");
+    leader.resetGroup(GROUP, null, new GroupDefinition(List.of("shop.orders"), selection), null);
+
+    var restored = new GroupStore();
+    restored.restoreSnapshot(store.saveSnapshot());
+    assertThat(restored.getGroup(GROUP).select()).isEqualTo(selection);
+    assertThatThrownBy(() -> leader.handleHeartbeat(GROUP, "b", "key", defineTables("shop.orders")))
+        .hasMessageContaining("another 'select'");
   }
 
   private static GroupDefinition defineTables(String table) {
