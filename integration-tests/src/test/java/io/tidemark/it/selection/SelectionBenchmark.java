@@ -40,8 +40,8 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Counts the bytes and the servers' CPU time of consumers with and without selections, and times
  * replays and snapshots. Run it with {@code -Dit.test=SelectionBenchmark}. The properties {@code
- * rate}, {@code seconds}, {@code rounds}, {@code catchUp} and {@code gateway} change the load. Each
- * consumer has a client of its own, and reads nothing back.
+ * rate}, {@code seconds}, {@code rounds}, {@code tenantsOnly} and {@code gateway} change the load.
+ * Each consumer has a client of its own, and reads nothing back.
  */
 class SelectionBenchmark {
   private static final int TENANT_COUNT = 1000;
@@ -93,12 +93,13 @@ class SelectionBenchmark {
         }
       }
       for (int round = 0; round < ROUND_COUNT; round++) {
-        measureLive("no consumers", 0, 0, index -> ORDERS);
+
         measureLive("100 unfiltered", 100, 100, index -> ORDERS);
         measureLive("1000 tenants", TENANT_COUNT, 1, index -> ORDERS.where("tenant", index));
-        measureLive("100 projections", 100, 100, index -> ORDERS.columns(selectColumns(index + 1)));
       }
-      if (Boolean.parseBoolean(System.getProperty("catchUp", "true"))) {
+      if (!Boolean.getBoolean("tenantsOnly")) {
+        measureLive("no consumers", 0, 0, index -> ORDERS);
+        measureLive("100 projections", 100, 100, index -> ORDERS.columns(selectColumns(index + 1)));
         measureCatchUp();
       }
     } finally {
