@@ -25,10 +25,16 @@ def describe_shard(
     return {"shard": shard, "state": state, "nodes": nodes}
 
 
+def describe_gateway(host: str, zone: str, *shards: int) -> JsonObject:
+    return dict(id=host, zone=zone, shards=list(shards), http_url=f"http://{host}")
+
+
 class TopologyTest(unittest.TestCase):
     def setUp(self) -> None:
         self.seeds = [describe_shard(0, "a0 b0 c0"), describe_shard(1, "a1 b1 c1")]
         self.shards = list(self.seeds)
+        self.gateways: list[JsonObject] = []
+        self.rejecting_hosts: set[str] = set()
         self.stopped_hosts: set[str] = set()
         self.starts: dict[int, str] = {}
         self.stream_opened = threading.Condition()
@@ -45,7 +51,11 @@ class TopologyTest(unittest.TestCase):
         if request.url.host in self.stopped_hosts:
             raise httpx.ConnectError("connection refused")
         if request.url.path == "/v1/topology":
-            return httpx.Response(200, json={"version": 7, "shards": self.shards})
+            topology = {"version": 7, "shards": self.shards, "gateways": self.gateways}
+            return httpx.Response(200, json=topology)
+        if request.url.host in self.rejecting_hosts and request.url.path.startswith("/v1/"):
+            error = {"code": "UNAUTHENTICATED", "message": "unknown key", "retryable": False}
+            return httpx.Response(401, json={"error": error})
         if request.url.path == "/v1/events":
             with self.stream_opened:
                 self.starts[int(request.url.params["shard"])] = request.url.params["from"]
@@ -91,6 +101,25 @@ class TopologyTest(unittest.TestCase):
         with mock.patch.dict("os.environ", TIDEMARK_ZONE="c"):
             client = self.create_client(zone="b")
         self.assertEqual(client.wait_for_token(0, "t").mysql_address, "c0")
+
+    def find_server(self, client: Client, shard: int) -> str:
+        client.subscribe(shards=[0]).close()  # Waits for the topology.
+        return client.wait_for_token(shard, "t").mysql_address
+
+    def test_prefers_its_zones_pool_then_another_then_the_replicas(self) -> None:
+        self.gateways = [describe_gateway("ga0", "a", 0), describe_gateway("ga1", "a", 1)]
+        self.gateways += [describe_gateway("gb", "b"), {"id": "without-http", "zone": "a"}]
+        client = self.create_client(zone="a")
+        for expected_host in ("ga1", "gb", "a1"):
+            self.assertEqual(self.find_server(client, 1), expected_host)
+            self.stopped_hosts.add(expected_host)
+        self.assertEqual(self.find_server(client, 0), "ga0")
+        self.assertEqual(self.find_server(self.create_client(zone="a", direct=True), 0), "a0")
+
+    def test_uses_the_replicas_while_a_large_pool_lacks_its_key(self) -> None:
+        self.gateways = [describe_gateway(f"g{index}", "ab"[index % 2]) for index in range(200)]
+        self.rejecting_hosts = {gateway["id"] for gateway in self.gateways}
+        self.assertEqual(self.find_server(self.create_client(zone="a"), 1), "a1")
 
     def test_running_subscription_starts_an_added_shard_at_its_first_event(self) -> None:
         subscription = self.create_client().subscribe()

@@ -25,6 +25,7 @@ class ClientConfig:
     nodes_by_shard: dict[int, list[NodeAddress]]
     zone: str | None
     has_fixed_addresses: bool
+    discovers_gateways: bool
 
 
 def load_config(path: Path) -> ClientConfig:
@@ -38,7 +39,10 @@ def load_config(path: Path) -> ClientConfig:
         tls_context = ssl.create_default_context(cadata=document.get("ca_certificate"))
         zone = os.environ.get("TIDEMARK_ZONE", "").strip() or _find_field(document, "zone", str)
         has_fixed_addresses = bool(_find_field(document, "fixed_addresses", bool))
-        return ClientConfig(api_key, tls_context, nodes_by_shard, zone, has_fixed_addresses)
+        discovers_gateways = not (_find_field(document, "direct", bool) or has_fixed_addresses)
+        return ClientConfig(
+            api_key, tls_context, nodes_by_shard, zone, has_fixed_addresses, discovers_gateways
+        )
     except (ssl.SSLError, TypeError) as error:
         raise ValueError(f"{path}: field 'ca_certificate' is invalid: {error}") from None
     except ValueError as error:
@@ -58,6 +62,15 @@ def parse_shards(shards: list[Any]) -> dict[int, list[NodeAddress]]:
     if sorted(nodes_by_shard) != list(range(len(shards))):
         raise ValueError("field 'shards' must list each shard once, numbered from 0")
     return dict(sorted(nodes_by_shard.items()))
+
+
+def parse_gateways(gateways: list[Any], shard: int) -> list[NodeAddress]:
+    """Return those of the topology's `gateways` that serve `shard` over HTTP."""
+    return [
+        _parse_node(gateway)
+        for gateway in gateways
+        if gateway.get("http_url") and shard in (gateway.get("shards") or [shard])
+    ]
 
 
 def _parse_node(node: Any) -> NodeAddress:

@@ -3,10 +3,11 @@
 import threading
 import weakref
 from collections.abc import Callable, Mapping, Sequence
+from typing import Any
 
 import httpx
 
-from ._config import ClientConfig, NodeAddress, parse_shards
+from ._config import ClientConfig, NodeAddress, parse_gateways, parse_shards
 from ._errors import TidemarkError
 from ._transport import CONNECT_TIMEOUT_S, Router, create_node_client, logger, parse_response
 
@@ -64,6 +65,7 @@ class Topology:
                 document = parse_response(response.content)
             if document["version"] > 0:
                 self._apply_shards(parse_shards(_list_routed_shards(document["shards"])))
+                self._apply_gateways(document.get("gateways", []))
             self._entity_tag = response.headers.get("ETag", "")
         except (TidemarkError, ValueError, KeyError, RuntimeError) as error:
             # A node of an earlier release has no topology, and a closed client raises RuntimeError.
@@ -89,6 +91,14 @@ class Topology:
             for router in (self.cluster_router, self._poll_router):
                 router.set_nodes(self._list_clients(self._list_nodes()))
 
+    def _apply_gateways(self, gateways: list[Any]) -> None:
+        with self._lock:
+            if self._closed.is_set() or not self._config.discovers_gateways:
+                return
+            for shard, router in self.routers.items():
+                pool = parse_gateways(gateways, shard)
+                router.set_gateways(self._list_clients(pool), self._list_local_clients(pool))
+
     def _add_shard(self, shard: int, nodes: list[NodeAddress]) -> None:
         logger.info("Discovered shard %d", shard)
         self._nodes_by_shard[shard] = nodes
@@ -105,9 +115,12 @@ class Topology:
         self.routers[shard].set_nodes(self._list_clients(self._nodes_by_shard[shard]))
 
     def _create_router(self, nodes: Sequence[NodeAddress]) -> Router:
+        return Router(self._list_clients(nodes), self._list_local_clients(nodes))
+
+    def _list_local_clients(self, nodes: Sequence[NodeAddress]) -> list[httpx.Client]:
         zone = self._config.zone
         local_nodes = [node for node in nodes if zone and zone.lower() == (node.zone or "").lower()]
-        return Router(self._list_clients(nodes), self._list_clients(local_nodes))
+        return self._list_clients(local_nodes)
 
     def _list_nodes(self) -> list[NodeAddress]:
         return [node for nodes in self._nodes_by_shard.values() for node in nodes]

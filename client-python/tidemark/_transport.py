@@ -23,6 +23,9 @@ HEALTH_CHECK_STAGGER_S = 0.15
 ROLE_CHECK_INTERVAL_S = 10.0
 # A node that lags behind its shard can reject a new API key for this long.
 KEY_PROPAGATION_TIMEOUT_S = 2.0
+# After this many refusals within ROLE_CHECK_INTERVAL_S, the other gateways of a tier count as
+# failing too.
+TIER_FAILURE_COUNT = 2
 
 logger = logging.getLogger("tidemark")
 
@@ -67,7 +70,10 @@ def parse_response(content: bytes | bytearray) -> JsonObject:
 
 
 class Router:
-    """Sends requests to one of `nodes`, preferably a replica, until it fails. Thread-safe."""
+    """Sends requests to one server until it fails. Thread-safe.
+
+    It prefers a gateway of the client's zone, then another gateway, and then a replica of `nodes`.
+    """
 
     def __init__(
         self, nodes: Sequence[httpx.Client], local_nodes: Sequence[httpx.Client] = ()
@@ -76,6 +82,8 @@ class Router:
         self._lock = threading.Lock()
         self._nodes = random.sample(nodes, len(nodes))  # The most recently failed one is last.
         self._nodes.sort(key=lambda node: node not in local_nodes)
+        self._gateway_tiers: list[list[httpx.Client]] = [[], []]
+        self._failure_times_by_gateway: dict[httpx.Client, float] = {}
         self._selected_node = self._nodes[0]
         self._failed_node: httpx.Client | None = None
         self._next_check_time = time.monotonic()
@@ -87,15 +95,54 @@ class Router:
             remaining_nodes = [node for node in self._nodes if node in nodes]
             added_nodes = [node for node in nodes if node not in self._nodes]
             self._nodes = remaining_nodes + random.sample(added_nodes, len(added_nodes))
-            if self._selected_node not in nodes:
-                self._failed_node = self._selected_node
+            self._check_selected_node()
+
+    def set_gateways(
+        self, gateways: Sequence[httpx.Client], local_gateways: Sequence[httpx.Client]
+    ) -> None:
+        """Replace the gateways. An added one takes over its share of the clients."""
+        with self._lock:
+            remote_gateways = [gateway for gateway in gateways if gateway not in local_gateways]
+            previous_tiers = self._gateway_tiers
+            self._gateway_tiers = [
+                _update_order(tier, members)
+                for tier, members in zip(previous_tiers, (local_gateways, remote_gateways))
+            ]
+            if self._gateway_tiers != previous_tiers:
+                self._next_check_time = time.monotonic()
+            self._check_selected_node()
+
+    def _check_selected_node(self) -> None:
+        if self._selected_node not in self._nodes and not self._is_gateway(self._selected_node):
+            self._failed_node = self._selected_node
+
+    def _is_gateway(self, node: httpx.Client) -> bool:
+        return any(node in tier for tier in self._gateway_tiers)
+
+    def _list_candidates(self) -> list[httpx.Client]:
+        """Return the servers in the order of preference, with recently failed gateways last."""
+        start_time = time.monotonic() - ROLE_CHECK_INTERVAL_S
+        gateways, failing_gateways = [], []
+        for tier in self._gateway_tiers:
+            failed = [
+                gateway
+                for gateway in tier
+                if self._failure_times_by_gateway.get(gateway, -math.inf) > start_time
+            ]
+            failing = tier if len(failed) >= TIER_FAILURE_COUNT else failed
+            gateways += [gateway for gateway in tier if gateway not in failing]
+            failing_gateways += failing
+        nodes = sorted(self._nodes, key=lambda node: node is not self._selected_node)
+        return [
+            server
+            for server in gateways + nodes + failing_gateways
+            if server is not self._failed_node
+        ]
 
     def select_node(self) -> httpx.Client:
         with self._lock:
             if self._failed_node or time.monotonic() >= self._next_check_time:
-                candidates = [node for node in self._nodes if node is not self._failed_node]
-                candidates.sort(key=lambda node: node is not self._selected_node)
-                self._selected_node = _find_healthy_node(candidates) or self._nodes[0]
+                self._selected_node = _find_healthy_node(self._list_candidates()) or self._nodes[0]
                 self._failed_node = None
                 self._next_check_time = time.monotonic() + ROLE_CHECK_INTERVAL_S
             return self._selected_node
@@ -103,6 +150,8 @@ class Router:
     def report_failure(self, node: httpx.Client) -> None:
         with self._lock:
             self._nodes.sort(key=lambda other: other is node)
+            if self._is_gateway(node):
+                self._failure_times_by_gateway[node] = time.monotonic()
             if node is self._selected_node:
                 self._failed_node = node
 
@@ -124,7 +173,10 @@ class Router:
                 raise TidemarkError("UNAVAILABLE", f"{node.base_url}: {cause!r}", True) from cause
         except TidemarkError as error:
             if error.code == "UNAUTHENTICATED":
-                error.is_retryable = self._record_rejection() < KEY_PROPAGATION_TIMEOUT_S
+                # A gateway learns of a new key later than the nodes, so they decide.
+                error.is_retryable = (
+                    self._is_gateway(node) or self._record_rejection() < KEY_PROPAGATION_TIMEOUT_S
+                )
             if error.is_retryable:
                 self.report_failure(node)
             raise
@@ -161,6 +213,17 @@ class Router:
                 logger.info("Retrying %s after %s", path, error)
             time.sleep(delay_s)
             attempt_timeout_s = min(2 * attempt_timeout_s, 60)
+
+
+def _update_order(
+    order: Sequence[httpx.Client], members: Sequence[httpx.Client]
+) -> list[httpx.Client]:
+    """Return `members` in `order`, with each added one at a random index."""
+    result = [member for member in order if member in members]
+    for member in members:
+        if member not in result:
+            result.insert(random.randint(0, len(result)), member)
+    return result
 
 
 def _find_healthy_node(nodes: Sequence[httpx.Client]) -> httpx.Client | None:

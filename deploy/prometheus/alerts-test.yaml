@@ -27,6 +27,22 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
 
+  - name: only lost and degraded gateways raise alerts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidemark",shard="0",node="a"}', values: 1x90}
+      - {series: 'tidemark_node_role{shard="0",node="a",role="primary"}', values: 1x90}
+      - {series: 'up{job="tidemark-gateway",zone="a",node="g1"}', values: 1x90}
+      - {series: 'up{job="tidemark-gateway",zone="b",node="g2"}', values: 1x70}
+      - {series: 'tidemark_gateway_silent_shards{node="g1"}', values: 0x70 1x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 70m, exp_samples: []}
+      - expr: count by (alertname, zone) (ALERTS{alertstate="firing"})
+        eval_time: 85m
+        exp_samples:
+          - {labels: '{alertname="TidemarkGatewaysLost",zone="b"}', value: 1}
+          - {labels: '{alertname="TidemarkGatewayDegraded"}', value: 1}
+
   - name: no discovered node raises an alert
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

@@ -52,6 +52,24 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} is down. If it is a voter, its shard tolerates no further failure.
 
+      # A dead gateway leaves the topology, and with it the targets.
+      - alert: TidemarkGatewaysLost
+        expr: >-
+          (sum by (zone) (up{job="tidemark-gateway"})
+            or 0 * sum by (zone) (up{job="tidemark-gateway"} offset 1h))
+          < 0.75 * sum by (zone) (up{job="tidemark-gateway"} offset 1h)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Zone {{ $labels.zone }} has lost more than a quarter of its gateways within an hour.
+
+      - alert: TidemarkGatewayDegraded
+        expr: tidemark_gateway_silent_shards > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Gateway {{ $labels.node }} receives no events from some of its shards. 'tidemark status' names them.
+
       - alert: TidemarkTablesQuarantined
         expr: tidemark_quarantine_tables + tidemark_quarantine_clone_pending > 0
         for: 15m

@@ -1,4 +1,5 @@
 package io.tidemark.cli.cluster;
+import org.jspecify.annotations.Nullable;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.CommandException;
@@ -58,6 +59,18 @@ final class ClusterInitCommand extends BaseCommand {
           "The HTTP port; the binary, Raft and feed ports follow it. Default: ${DEFAULT-VALUE}.")
   private int httpPort;
 
+  @Option(
+      names = "--gateways",
+      paramLabel = "FILE",
+      description = "The gateways' machines, each as HOST or HOST@ZONE.")
+  private @Nullable Path gatewaysFile;
+
+  @Option(
+      names = "--shard-sets",
+      paramLabel = "N",
+      description = "The number of gateway pools in each zone. Default: one for every 16 shards.")
+  private @Nullable Integer shardSetCount;
+
   @Override
   protected void run() throws IOException {
     checkUsage(nodeDataDirectory.isAbsolute(), "--node-data-dir must be an absolute path");
@@ -68,6 +81,7 @@ final class ClusterInitCommand extends BaseCommand {
     } catch (IllegalArgumentException e) {
       throw new CommandException(hostsFile + ": " + e.getMessage(), e);
     }
+    List<GatewayLayout.Assignment> gateways = assignGateways(nodes.size() / ShardSpec.NODES_PER_SHARD);
     ClusterDirectory directory = new ClusterDirectory(outputDirectory);
     directory.initialize(nodes, Map.of(), Map.of());
     PrivateFiles.createDirectories(directory.getBundlesDirectory());
@@ -87,6 +101,37 @@ final class ClusterInitCommand extends BaseCommand {
     }
     printProgress("Copy each bundle to /etc/tidemark on its host, and run there:");
     printProgress("  tidemark node --config /etc/tidemark/cluster.yaml --node-id NODE");
+    if (!gateways.isEmpty()) {
+      writeGatewayBundles(directory, gateways);
+    }
+  }
+
+  private List<GatewayLayout.Assignment> assignGateways(int shardCount) throws IOException {
+    if (gatewaysFile == null) {
+      checkUsage(shardSetCount == null, "--shard-sets needs --gateways");
+      return List.of();
+    }
+    try {
+      return GatewayLayout.assignShards(
+          HostList.readUngrouped(gatewaysFile), shardCount, shardSetCount);
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(gatewaysFile + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void writeGatewayBundles(
+      ClusterDirectory directory, List<GatewayLayout.Assignment> gateways) throws IOException {
+    TextTable table = new TextTable("GATEWAY", "SHARDS", "BUNDLE");
+    for (GatewayLayout.Assignment gateway : gateways) {
+      String host = gateway.machine().host();
+      var files = new GatewayFiles(directory.path().resolve("gateways").resolve(host));
+      directory.runLocked(() -> files.write(directory, host));
+      files.writeOptions(gateway);
+      table.addRow(gateway.machine(), gateway.shards(), files.directory());
+    }
+    printResult("\n" + table);
+    printProgress("Copy each gateway's bundle to /etc/tidemark-gateway on its host, and run there:");
+    printProgress("  systemctl enable --now tidemark-gateway");
   }
 
   private List<NodeSpec> createNodes(List<Machine> hosts) {

@@ -33,6 +33,12 @@ final class ClusterStartCommand extends LocalClusterCommand {
   private @Nullable Integer basePort;
 
   @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "Also run N gateways, which clients discover. Default: as many as last time.")
+  private @Nullable Integer gatewayCount;
+
+  @Option(
       names = "--timeout",
       paramLabel = "DURATION",
       description = "How long to wait for the primaries. Default: 2m, plus 10s per shard.")
@@ -40,6 +46,9 @@ final class ClusterStartCommand extends LocalClusterCommand {
 
   @Override
   protected void run() throws IOException, InterruptedException {
+    checkUsage(
+        gatewayCount == null || (gatewayCount >= 0 && gatewayCount <= LocalGateways.MAX_COUNT),
+        "--gateways must be between 0 and " + LocalGateways.MAX_COUNT);
     ClusterDirectory directory = new ClusterDirectory(dataDirectory);
     if (directory.isInitialized()) {
       ClusterConfig config = directory.loadConfig();
@@ -56,8 +65,13 @@ final class ClusterStartCommand extends LocalClusterCommand {
     } else {
       cluster.start(timeout);
     }
+    LocalGateways gateways = new LocalGateways(cluster);
+    if (gatewayCount != null) {
+      gateways.setCount(gatewayCount);
+    }
+    gateways.start();
     List<NodeStatus> statuses = cluster.getStatuses();
-    printResult(StatusReport.formatTable(statuses));
+    printResult(StatusReport.formatTables(statuses, gateways.getStatuses()));
     printProgress("Client configuration: " + cluster.getClientConfigFile());
     printProgress("Console: " + statuses.get(0).httpUrl() + "/ (sign in with that file's api_key)");
   }

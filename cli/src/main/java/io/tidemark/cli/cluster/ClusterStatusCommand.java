@@ -1,4 +1,5 @@
 package io.tidemark.cli.cluster;
+import io.tidemark.server.admin.GatewayStatus;
 
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.protocol.NodeStatus;
@@ -14,7 +15,9 @@ final class ClusterStatusCommand extends LocalClusterCommand {
 
   @Override
   protected void run() throws IOException, InterruptedException {
-    List<NodeStatus> statuses = LocalCluster.open(dataDirectory).getStatuses();
-    printResult(isJson ? StatusReport.formatJson(statuses) : StatusReport.formatTable(statuses));
+    LocalCluster cluster = LocalCluster.open(dataDirectory);
+    List<NodeStatus> statuses = cluster.getStatuses();
+    List<GatewayStatus> gateways = new LocalGateways(cluster).getStatuses();
+    printResult(isJson ? StatusReport.formatJson(statuses, gateways) : StatusReport.formatTables(statuses, gateways));
   }
 }

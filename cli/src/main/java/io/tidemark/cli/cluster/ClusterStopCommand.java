@@ -7,7 +7,9 @@ import picocli.CommandLine.Command;
 final class ClusterStopCommand extends LocalClusterCommand {
   @Override
   protected void run() throws IOException, InterruptedException {
-    LocalCluster.open(dataDirectory).stop();
+    LocalCluster cluster = LocalCluster.open(dataDirectory);
+    new LocalGateways(cluster).stop();
+    cluster.stop();
     printProgress("Stopped the cluster in " + dataDirectory);
   }
 }

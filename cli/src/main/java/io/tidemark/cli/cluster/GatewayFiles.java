@@ -1,4 +1,5 @@
 package io.tidemark.cli.cluster;
+import io.tidemark.protocol.HostPort;
 
 import io.tidemark.client.ClientConfig;
 import io.tidemark.server.config.PrivateFiles;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The directory with all that a gateway's machine needs. It has no admin key. Immutable. */
 public record GatewayFiles(Path directory) {
+  private static final int PORT = 7400;
+
   public CertificateFiles getCertificateFiles() {
     return new CertificateFiles(
         CertificateFiles.getAuthorityFile(directory), directory.resolve("gateway.pem"));
@@ -38,6 +41,19 @@ public record GatewayFiles(Path directory) {
         new ClientConfig(
                 config.apiKey(), null, null, config.caCertificate(), config.shards(), List.of())
             .toJson());
+  }
+
+  /** Writes the options that the systemd unit passes to {@code gateway}. */
+  void writeOptions(GatewayLayout.Assignment assignment) throws IOException {
+    Machine machine = assignment.machine();
+    PrivateFiles.write(
+        directory.resolve("gateway.env"),
+        "GATEWAY_OPTIONS=\"--listen %s --http-port %d --shards %s%s\"\n"
+            .formatted(
+                new HostPort(machine.host().contains(":") ? "::" : "0.0.0.0", PORT),
+                PORT + 1,
+                assignment.shards(),
+                machine.zone() == null ? "" : " --zone " + machine.zone()));
   }
 
   /** Not {@code client.json}, because the directory may already have an operator's. */

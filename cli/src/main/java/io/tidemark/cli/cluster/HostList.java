@@ -50,7 +50,7 @@ final class HostList {
         }
         hosts.addAll(lineHosts);
       } catch (IllegalArgumentException e) {
-        throw new CommandException(file + ":" + (index + 1) + ": " + e.getMessage(), e);
+        throw createLineError(file, index, e);
       }
     }
     if (hosts.isEmpty() || hosts.size() % ShardSpec.NODES_PER_SHARD != 0) {
@@ -62,6 +62,24 @@ final class HostList {
     }
     checkNoHeader(file, hosts.stream().map(Machine::host).toList());
     return hosts;
+  }
+
+  /** Returns the hosts of {@code file}, which may have any number on each line. */
+  static List<Machine> readUngrouped(Path file) throws IOException {
+    List<String> lines = TextFiles.readText(file).lines().toList();
+    List<Machine> hosts = new ArrayList<>();
+    for (int index = 0; index < lines.size(); index++) {
+      try {
+        hosts.addAll(parseLine(lines.get(index)));
+      } catch (IllegalArgumentException e) {
+        throw createLineError(file, index, e);
+      }
+    }
+    return hosts;
+  }
+
+  private static CommandException createLineError(Path file, int index, Exception cause) {
+    return new CommandException(file + ":" + (index + 1) + ": " + cause.getMessage(), cause);
   }
 
   /** Column titles are valid host names, so a header is detected by a form that no host shares. */

@@ -49,7 +49,7 @@ public final class LocalCluster implements AutoCloseable {
   public static final int MAX_SHARD_COUNT = 256;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalCluster.class);
-  private static final String HOST = "127.0.0.1";
+  static final String HOST = "127.0.0.1";
   private static final int PORTS_PER_NODE = 5;
   private static final String NODE_OPTIONS_VARIABLE = "TIDEMARK_NODE_JAVA_OPTS";
 
@@ -330,28 +330,36 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     installMysql(nodes);
     Map<String, String> environment = createNodeEnvironment();
+    List<LocalNode> stoppedNodes = new ArrayList<>();
+    runStartLocked(
+        () -> {
+          for (NodeSpec node : nodes) {
+            if (findProcess(node.id()).isEmpty()) {
+              LocalPorts.waitUntilAvailable(node);
+              stoppedNodes.add(getNode(node.id()));
+            }
+          }
+          for (LocalNode node : stoppedNodes) {
+            node.startProcess(environment, isTemporary);
+          }
+        });
+    return stoppedNodes;
+  }
+
+  /** Excludes a concurrent 'cluster start' until {@code start} has written its pid files. */
+  synchronized void runStartLocked(DirectoryLock.Action<InterruptedException> start)
+      throws IOException, InterruptedException {
     try (FileChannel lockFile =
         FileChannel.open(
             directory.path().resolve(".lock"),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE)) {
-      // Excludes a concurrent 'cluster start' until the pid files are written.
       lockFile.lock();
-      List<LocalNode> stoppedNodes = new ArrayList<>();
-      for (NodeSpec node : nodes) {
-        if (findProcess(node.id()).isEmpty()) {
-          LocalPorts.waitUntilAvailable(node);
-          stoppedNodes.add(getNode(node.id()));
-        }
-      }
-      for (LocalNode node : stoppedNodes) {
-        node.startProcess(environment, isTemporary);
-      }
-      return stoppedNodes;
+      start.run();
     }
   }
 
-  private Map<String, String> createNodeEnvironment() throws IOException {
+  Map<String, String> createNodeEnvironment() throws IOException {
     List<String> options =
         new ArrayList<>(LocalSizing.forThisMachine(getNodeIds().size()).getJavaOptions());
     options.add(System.getenv().getOrDefault(NODE_OPTIONS_VARIABLE, ""));

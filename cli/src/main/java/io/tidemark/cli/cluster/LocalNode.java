@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The process, pid file and log file of one node of a local cluster. Immutable. */
+/** The process, pid file and log file of one node or gateway of a local cluster. Immutable. */
 record LocalNode(ClusterDirectory directory, String id) {
   private static final int LOG_TAIL_LINE_COUNT = 15;
   private static final int LOG_TAIL_BYTES = 8192;
@@ -37,26 +37,31 @@ record LocalNode(ClusterDirectory directory, String id) {
     }
   }
 
-  /**
-   * Starts the node in a session of its own, so that the terminal's signals do not reach it.
-   *
-   * @param endsWithThisProcess whether the kernel kills the node when this JVM ends
-   */
+  /** Starts this process as a node. */
   void startProcess(Map<String, String> environment, boolean endsWithThisProcess)
+      throws IOException, InterruptedException {
+    startProcess(
+        List.of("node", "--config", directory.getConfigFile().toString(), "--node-id", id),
+        environment,
+        endsWithThisProcess);
+  }
+
+  /**
+   * Starts the launcher in a session of its own, so that the terminal's signals do not reach it.
+   *
+   * @param endsWithThisProcess whether the kernel kills it when this JVM ends
+   */
+  void startProcess(List<String> arguments, Map<String, String> environment, boolean endsWithThisProcess)
       throws IOException, InterruptedException {
     PrivateFiles.createDirectories(PrivateFiles.getDirectory(getLogFile()));
     ProcessBuilder builder =
         new ProcessBuilder(
-                LocalCluster.getLauncher().toString(),
-                "node",
-                "--config",
-                directory.getConfigFile().toString(),
-                "--node-id",
-                id)
+                LocalCluster.getLauncher().toString())
             .directory(directory.path().toFile())
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+    builder.command().addAll(arguments);
     builder.environment().putAll(environment);
     if (!endsWithThisProcess) {
       builder.command().add(0, "setsid");

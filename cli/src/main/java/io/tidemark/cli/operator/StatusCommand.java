@@ -1,4 +1,6 @@
 package io.tidemark.cli.operator;
+import io.tidemark.server.admin.GatewayStatus;
+import io.tidemark.server.admin.TopologyClient;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Option;
 /** The {@code status} command. Not thread-safe. */
 @Command(
     name = "status",
-    description = "Show the role and watermarks of every node. Fails if a shard has no primary.")
+    description = "Show the role and watermarks of every node, and the gateways. Fails if a shard has no primary.")
 public final class StatusCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;
 
@@ -32,7 +34,12 @@ public final class StatusCommand extends BaseCommand {
     AdminClient client = new AdminClient(clientConfig.load());
     List<NodeStatus> statuses =
         shard == null ? client.fetchStatuses() : client.fetchStatusesWithObservers(shard);
-    printResult(isJson ? StatusReport.formatJson(statuses) : StatusReport.formatTable(statuses));
+    List<GatewayStatus> gateways =
+        new TopologyClient(client)
+            .fetchGatewayStatuses().stream()
+                .filter(each -> shard == null || each.shards().isEmpty() || each.shards().contains(shard))
+                .toList();
+    printResult(isJson ? StatusReport.formatJson(statuses, gateways) : StatusReport.formatTables(statuses, gateways));
     Set<Integer> shardsWithoutPrimary = StatusReport.findShardsWithoutPrimary(statuses);
     if (!shardsWithoutPrimary.isEmpty()) {
       throw new CommandException("shards without a primary: " + shardsWithoutPrimary);

@@ -1,4 +1,7 @@
 package io.tidemark.cli.support;
+import io.tidemark.server.admin.GatewayStatus;
+import java.util.LinkedHashMap;
+import io.tidemark.server.gateway.ShardRanges;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tidemark.protocol.NodeRole;
@@ -18,13 +21,16 @@ public final class StatusReport {
 
   private StatusReport() {}
 
-  /** Returns {@code {"shards": [{"shard": 0, "nodes": [...]}]}}. */
-  public static String formatJson(List<NodeStatus> statuses) throws JsonProcessingException {
+  /** Returns {@code {"shards": [{"shard": 0, "nodes": [...]}], "gateways": [...]}}. */
+  public static String formatJson(List<NodeStatus> statuses, List<GatewayStatus> gateways) throws JsonProcessingException {
     List<ShardStatus> shards = new ArrayList<>();
     statuses.stream()
         .collect(Collectors.groupingBy(NodeStatus::shard, TreeMap::new, Collectors.toList()))
         .forEach((shard, nodes) -> shards.add(new ShardStatus(shard, nodes)));
-    return Json.MAPPER.writeValueAsString(Map.of("shards", shards));
+    Map<String, Object> report = new LinkedHashMap<>();
+    report.put("shards", shards);
+    report.put("gateways", gateways);
+    return Json.MAPPER.writeValueAsString(report);
   }
 
   public static Set<Integer> findShardsWithoutPrimary(List<NodeStatus> statuses) {
@@ -43,6 +49,23 @@ public final class StatusReport {
     return findShardsWithoutPrimary(statuses).isEmpty()
         && replicaCount
             == statuses.size() - statuses.stream().map(NodeStatus::shard).distinct().count();
+  }
+
+  /** Returns the table of the nodes, and one of the gateways if there are any. */
+  public static String formatTables(List<NodeStatus> statuses, List<GatewayStatus> gateways) {
+    TextTable table =
+        new TextTable("GATEWAY", "ZONE", "SHARDS", "STATE", "CONSUMERS", "ADDRESS", "DETAIL");
+    for (GatewayStatus gateway : gateways) {
+      table.addRow(
+          gateway.id(),
+          gateway.zone(),
+          ShardRanges.format(gateway.shards()),
+          gateway.state(),
+          gateway.consumerCount(),
+          gateway.address(),
+          gateway.detail());
+    }
+    return formatTable(statuses) + (gateways.isEmpty() ? "" : "\n\n" + table);
   }
 
   public static String formatTable(List<NodeStatus> statuses) {

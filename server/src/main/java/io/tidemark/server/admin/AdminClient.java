@@ -48,12 +48,21 @@ public final class AdminClient {
       Executors.newCachedThreadPool(new DefaultThreadFactory("admin-client", true));
 
   private final ClientConfig config;
-  private final @Nullable SSLSocketFactory socketFactory;
+  private @Nullable SSLSocketFactory socketFactory;
 
   public AdminClient(ClientConfig config) {
     this.config = config;
-    boolean usesTls = getNodes().stream().anyMatch(ClientConfig.Node::usesTls);
-    this.socketFactory = usesTls ? ClientTls.createSslContext(config).getSocketFactory() : null;
+    if (getNodes().stream().anyMatch(ClientConfig.Node::usesTls)) {
+      getSocketFactory();
+    }
+  }
+
+  /** Created on first use, because only a gateway may have TLS. */
+  private synchronized SSLSocketFactory getSocketFactory() {
+    if (socketFactory == null) {
+      socketFactory = ClientTls.createSslContext(config).getSocketFactory();
+    }
+    return socketFactory;
   }
 
   public ClientConfig getConfig() {
@@ -205,8 +214,8 @@ public final class AdminClient {
   private byte[] sendRequest(URI uri, @Nullable Object body, String key, Duration timeout)
       throws IOException {
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-    if (socketFactory != null && connection instanceof HttpsURLConnection tlsConnection) {
-      tlsConnection.setSSLSocketFactory(socketFactory);
+    if (connection instanceof HttpsURLConnection tlsConnection) {
+      tlsConnection.setSSLSocketFactory(getSocketFactory());
     }
     connection.setConnectTimeout((int) timeout.toMillis());
     connection.setReadTimeout((int) timeout.toMillis());

@@ -19,7 +19,7 @@ final class ConsoleRoutes {
 
   private static final long MAX_AGE_NS = TimeUnit.MILLISECONDS.toNanos(900);
   private static final List<String> SCRIPT_NAMES =
-      List.of("api", "chart", "dom", "groups", "main", "model", "tail", "views");
+      List.of("api", "chart", "dom", "gateways", "groups", "main", "model", "tail", "views");
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 

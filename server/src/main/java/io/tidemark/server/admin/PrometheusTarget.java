@@ -16,6 +16,9 @@ public record PrometheusTarget(List<String> targets, Map<String, String> labels)
   /** The path at which every node lists all nodes and gateways. */
   public static final String DISCOVERY_PATH = "/v1/topology/prometheus";
 
+  /** Replaces the job's name, so that the alerts on a shard's nodes do not count gateways. */
+  private static final String GATEWAY_JOB = "tidemark-gateway";
+
   static List<PrometheusTarget> listTargets(Topology topology) {
     List<PrometheusTarget> targets = new ArrayList<>();
     for (ClientConfig.Shard shard : topology.listClientShards()) {
@@ -30,7 +33,7 @@ public record PrometheusTarget(List<String> targets, Map<String, String> labels)
     }
     for (RegisteredGateway gateway : topology.gateways()) {
       if (gateway.httpUrl() != null) {
-        targets.add(of(gateway.httpUrl(), gateway.zone(), Map.of("gateway", gateway.id())));
+        targets.add(of(gateway.httpUrl(), gateway.zone(), Map.of("job", GATEWAY_JOB, "node", gateway.id())));
       }
     }
     return targets;

@@ -1,4 +1,7 @@
 package io.tidemark.server.admin;
+import io.tidemark.server.topology.GatewayHeartbeat;
+import io.tidemark.client.RegisteredGateway;
+import io.tidemark.protocol.TidemarkException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.ClientConfig;
@@ -57,6 +60,32 @@ public record TopologyClient(AdminClient client) {
         .orElse(config);
   }
 
+  /** Returns the status of each registered gateway, fetched concurrently. */
+  public List<GatewayStatus> fetchGatewayStatuses() throws InterruptedException {
+    List<CompletableFuture<GatewayStatus>> statuses =
+        fetchTopology().stream()
+            .flatMap(topology -> topology.gateways().stream())
+            .map(this::fetchGatewayStatus)
+            .toList();
+    return statuses.stream().map(CompletableFuture::join).toList();
+  }
+
+  private CompletableFuture<GatewayStatus> fetchGatewayStatus(RegisteredGateway gateway) {
+    if (gateway.httpUrl() == null) {
+      return CompletableFuture.completedFuture(GatewayStatus.of(gateway, "registered", ""));
+    }
+    URI uri = URI.create(gateway.httpUrl()).resolve(GatewayStatus.PATH);
+    return client
+        .sendRequestAsync(uri, null, client.getConfig().apiKey(), FETCH_TIMEOUT)
+        .thenApply(response -> Json.MAPPER.convertValue(response, GatewayStatus.class))
+        .exceptionally(
+            failure ->
+                GatewayStatus.of(
+                    gateway,
+                    "down",
+                    String.valueOf(TidemarkException.unwrapFailure(failure).getMessage())));
+  }
+
   /** Returns whether {@code nodeId} answers, and is of a release that has a topology. */
   public boolean supportsTopology(String nodeId) {
     return fetchFrom(client.getNode(nodeId)).join().isPresent();
@@ -74,11 +103,17 @@ public record TopologyClient(AdminClient client) {
   }
 
   CompletableFuture<GossipMessage> sendGossip(String httpUrl, GossipMessage request) {
-    URI uri = URI.create(httpUrl + TopologyRoutes.GOSSIP_PATH);
-    String adminKey = Objects.requireNonNull(client.getConfig().adminKey());
-    return client
-        .sendRequestAsync(uri, request, adminKey, GOSSIP_TIMEOUT)
+    return sendBriefRequest(httpUrl + TopologyRoutes.GOSSIP_PATH, request)
         .thenApply(response -> Json.MAPPER.convertValue(response, GossipMessage.class));
+  }
+
+  CompletableFuture<JsonNode> sendHeartbeat(String httpUrl, GatewayHeartbeat heartbeat) {
+    return sendBriefRequest(httpUrl + TopologyRoutes.GATEWAYS_PATH, heartbeat);
+  }
+
+  private CompletableFuture<JsonNode> sendBriefRequest(String url, Object body) {
+    String adminKey = Objects.requireNonNull(client.getConfig().adminKey());
+    return client.sendRequestAsync(URI.create(url), body, adminKey, GOSSIP_TIMEOUT);
   }
 
   private CompletableFuture<Optional<Topology>> fetchFrom(ClientConfig.Node node) {

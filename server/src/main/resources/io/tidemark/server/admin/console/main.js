@@ -9,6 +9,7 @@ import {
   waitMilliseconds,
 } from "./api.js";
 import { createElement, getElement, getInput } from "./dom.js";
+import { renderGateways } from "./gateways.js";
 import { renderGroups } from "./groups.js";
 import { createDownOverview, createShardSamples } from "./model.js";
 import { EventTail } from "./tail.js";
@@ -167,6 +168,16 @@ function refreshGroups() {
 }
 
 /** @returns {Promise<void>} */
+function refreshGateways() {
+  return fetchJson(
+    "/v1/topology",
+    (/** @type {{gateways: import("./gateways.js").Gateway[]}} */ topology) =>
+      renderGateways(topology.gateways),
+    (error) => showPanelError("gateways", error),
+  );
+}
+
+/** @returns {Promise<void>} */
 function refreshFailovers() {
   const shard = getSelectedShard();
   return fetchJson(
@@ -222,7 +233,8 @@ function signOut() {
   groupList = undefined;
   isServingNodeLost = false;
   getInput("tail-table").value = "";
-  clearElements("#summary, #shards, #nodes, #comparison, #groups, #lost-node, figure > div");
+  clearElements("#summary, #shards, #nodes, #comparison, #lost-node, figure > div");
+  clearElements("#gateways, #groups");
   showError("");
 }
 
@@ -272,5 +284,6 @@ await Promise.all([
   runPeriodically(probeServingNode, PROBE_INTERVAL_MS, hasApiKey),
   runPeriodically(refreshOverview, POLL_INTERVAL_MS, hasApiKey),
   runPeriodically(refreshFailovers, POLL_INTERVAL_MS, hasSamples),
+  runPeriodically(refreshGateways, GROUP_POLL_INTERVAL_MS, hasSamples),
   runPeriodically(refreshGroups, GROUP_POLL_INTERVAL_MS, hasSamples),
 ]);
