@@ -115,6 +115,10 @@ final class DelayComparison {
     return !isStandbySlow && standbyEvidence < GOOD_STANDBY_EVIDENCE;
   }
 
+  boolean isStandbyUndecided() {
+    return !isStandbySlow && !isStandbyGood();
+  }
+
   /** Returns whether the latest samples of a slow standby confirm that. */
   boolean isStandbyStillSlow() {
     return isStandbySlow && standbyEvidence >= DECISIVE_EVIDENCE;

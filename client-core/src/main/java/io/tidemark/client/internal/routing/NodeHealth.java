@@ -101,6 +101,7 @@ final class NodeHealth implements ProbeRound.Listener {
   private boolean hasRedundantStreams;
   private boolean isSecondNodeIdle;
   private int lastProbedNode;
+  private int trialNode = NO_NODE;
   private int recoveringMask;
   private long nextRecoveryNs;
   private long nextDecisionNs;
@@ -228,8 +229,29 @@ final class NodeHealth implements ProbeRound.Listener {
 
   @Override
   public void onLoad(int node, Message.Load load) {
+    boolean isFirstLoad = !records[node].hasLoad;
     records[node].load = load;
     records[node].hasLoad = true;
+    // Among several standbys, regular rounds would take 20 s to show that a less busy one is good.
+    if (isFirstLoad && Integer.bitCount(getStandbyMask()) > 1 && attractsClient(node)) {
+      trialNode = node;
+      schedule.requestUrgentRounds();
+    }
+  }
+
+  /** Returns whether the client would move to {@code node} for its lower load or its zone. */
+  boolean attractsClient(int node) {
+    int secondNode = selector.getSecondNode();
+    return node != activeNode
+        && node != secondNode
+        && activeNode != NO_NODE
+        && (computeBalanceRate(activeNode, node) > 0
+            || (secondNode != NO_NODE && computeBalanceRate(secondNode, node) > 0));
+  }
+
+  /** Returns the clients that {@code node} last reported, or -1 if it has not. */
+  int getClientCount(int node) {
+    return records[node].hasLoad ? records[node].load.clientCount() : -1;
   }
 
   @Override
@@ -295,7 +317,11 @@ final class NodeHealth implements ProbeRound.Listener {
       lastProbedNode = Integer.numberOfTrailingZeros(laterMask == 0 ? standbyMask : laterMask);
       node = lastProbedNode;
     } else if (node == NO_NODE) {
-      node = selector.findPreferred(standbyMask);
+      boolean isOnTrial =
+          trialNode != NO_NODE
+              && (standbyMask & (1 << trialNode)) != 0
+              && records[trialNode].comparison.isStandbyUndecided();
+      node = isOnTrial ? trialNode : selector.findPreferred(standbyMask);
     }
     round.start(node, token, hasStreams, kind == ProbeSchedule.Round.LAG_CHECK);
   }

@@ -57,13 +57,13 @@ final class NodeSet {
     this.clock = clock;
     this.onStateChange = onStateChange;
     standbyPolicy = new StandbyPolicy(clock);
-    rotation = new GatewayRotation(pool, selector, random, clock.getTimeNs());
     health =
         new NodeHealth(
             selector,
             new ConnectionProbeTransport(this::getConnection),
             () -> probeClock.interpolateTimeNs(System.nanoTime()),
             random);
+    rotation = new GatewayRotation(pool, selector, health, random, clock.getTimeNs());
   }
 
   /** Replaces the servers. Unchanged ones keep their connections. */

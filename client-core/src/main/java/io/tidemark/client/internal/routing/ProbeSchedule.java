@@ -66,7 +66,14 @@ final class ProbeSchedule {
     }
     boolean hasGap = eventGaps.recordWait(hasStreams ? nowNs - lastProgressNs : 0, nowNs);
     boolean hasSlowRead = readWaits.recordWait(readWaitNs, nowNs);
-    if ((hasGap || hasSlowRead) && budgetNs >= MAX_BUDGET_NS / 2) {
+    if (hasGap || hasSlowRead) {
+      requestUrgentRounds();
+    }
+  }
+
+  /** Runs the next few rounds at short intervals, if half of the budget remains. */
+  void requestUrgentRounds() {
+    if (budgetNs >= MAX_BUDGET_NS / 2) {
       outlierRoundCount = ROUNDS_PER_OUTLIER;
     }
   }

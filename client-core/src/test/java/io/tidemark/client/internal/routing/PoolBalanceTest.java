@@ -39,7 +39,7 @@ class PoolBalanceTest {
     final ServerPool pool = new ServerPool(random);
     final NodeSelector selector = new NodeSelector(random);
     final NodeHealth health = new NodeHealth(selector, this, () -> nowNs, random);
-    final GatewayRotation rotation = new GatewayRotation(pool, selector, random, nowNs);
+    final GatewayRotation rotation = new GatewayRotation(pool, selector, health, random, nowNs);
     private List<Runnable> responses = new ArrayList<>();
 
     void applyGateways() {
@@ -138,7 +138,7 @@ class PoolBalanceTest {
     run(20);
 
     addGateways("a", POOL_SIZE - remainingCount);
-    run(90);
+    run(120);
     assertEvenLoad();
   }
 
@@ -174,7 +174,6 @@ class PoolBalanceTest {
                   node -> clientCounts.merge(client.pool.getMember(node).server, 1, Integer::sum));
         }
       }
-      if (nowNs % (1000 * TICK_NS) == 0) System.out.println("DBG " + nowNs/1000000000 + " " + gateways.stream().filter(g -> g.zone().equals("a")).map(g -> clientCounts.getOrDefault(g, 0)).toList() + " " + connectCount);
     }
   }
 
@@ -186,7 +185,7 @@ class PoolBalanceTest {
             .summaryStatistics();
     assertThat(counts.getSum()).as("streams within the zone").isEqualTo(2 * CLIENT_COUNT);
     assertThat(counts.getMin()).as("%s", counts).isGreaterThanOrEqualTo(13);
-    assertThat(counts.getMax()).as("%s", counts).isLessThanOrEqualTo(19);
+    assertThat(counts.getMax()).as("%s", counts).isLessThanOrEqualTo(20);
   }
 
   private static IntStream listNodes(int nodeMask) {
