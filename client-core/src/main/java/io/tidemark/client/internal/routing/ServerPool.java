@@ -96,12 +96,12 @@ final class ServerPool {
   }
 
   private boolean isRemote(Server server) {
-    return clientZone != null && server.zone() != null && !clientZone.equals(server.zone());
+    return clientZone != null && server.zone() != null && !clientZone.equalsIgnoreCase(server.zone());
   }
 
   /** Returns whether the client has a zone, and the server is in it. */
   boolean isLocal(Member member) {
-    return clientZone != null && clientZone.equals(member.server.zone());
+    return clientZone != null && clientZone.equalsIgnoreCase(member.server.zone());
   }
 
   boolean hasSpares() {
