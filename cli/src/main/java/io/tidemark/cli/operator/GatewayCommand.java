@@ -1,4 +1,6 @@
 package io.tidemark.cli.operator;
+import io.tidemark.server.config.ConfigValue;
+import java.util.Map;
 
 import io.tidemark.cli.cluster.GatewayFiles;
 import io.tidemark.cli.support.BaseCommand;
@@ -72,6 +74,12 @@ public final class GatewayCommand extends BaseCommand {
       description = "The name to register. Default: the registered HOST:PORT.")
   private @Nullable String id;
 
+  @Option(
+      names = "--settings",
+      paramLabel = "FILE",
+      description = "A YAML file with limits and sizes; see docs/gateways.md.")
+  private @Nullable Path settingsFile;
+
   @Override
   protected void run() throws Exception {
     boolean registers = shards != null || zone != null;
@@ -81,6 +89,7 @@ public final class GatewayCommand extends BaseCommand {
     GatewayFiles files =
         certificateDirectory == null ? null : new GatewayFiles(certificateDirectory);
     NodeTls tls = files == null ? null : NodeTls.load(files.getCertificateFiles());
+    ConfigValue settings = settingsFile == null ? ConfigValue.of(Map.of()) : ConfigValue.load(settingsFile);
     try {
       HostPort address = HostPort.parse(listenAddress);
       Supplier<ClientConfig> configs = clientConfig.loadReloadable();
@@ -90,7 +99,7 @@ public final class GatewayCommand extends BaseCommand {
           Gateway.start(
               () -> configs.get().withZone(ownZone),
               new GatewayOptions(
-                  address, httpPort, tls, files == null ? null : files.readKey(), entry));
+                  address, httpPort, tls, files == null ? null : files.readKey(), settings, entry));
       Runtime.getRuntime()
           .addShutdownHook(new Thread(() -> stopGateway(gateway), "gateway-shutdown"));
     } catch (IllegalArgumentException e) {

@@ -1,4 +1,5 @@
 package io.tidemark.server.gateway;
+import java.util.HashMap;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.client.ClientConfig;
@@ -32,19 +33,16 @@ import java.util.stream.Stream;
 
 /** A gateway's clients of the nodes, and the shards that it serves from them. Not thread-safe. */
 final class GatewayShards implements AutoCloseable {
-  private static final long MAX_RECENT_BYTES = 64 << 20;
-  private static final int MAX_FORWARDED_WAITS = 16_384;
-
   private record NodeClient(TidemarkClient client, Executor thread) {}
 
   private final MemoryBudget memory;
   private final MeterRegistry registry;
   private final ScheduledExecutorService scheduler = new GuardedScheduler("tidemark-gateway", 1);
   private final Deque<Runnable> closeActions = new ConcurrentLinkedDeque<>();
-  private final long heapBytes = Runtime.getRuntime().maxMemory();
-  // Decoded events take about three times their encoded size.
-  private final FairLimit relayLimit = new FairLimit(heapBytes / 3 / (3 * Relays.BUFFER_BYTES));
-  private final FairLimit waitLimit = new FairLimit(MAX_FORWARDED_WAITS);
+  private final GatewaySettings settings;
+  private final Map<String, Object> readOverrides;
+  private final FairLimit relayLimit;
+  private final FairLimit waitLimit;
   private final StreamMetrics streamMetrics;
 
   // Live events, replays and reads have separate threads and connections. A consumer that is
@@ -55,13 +53,18 @@ final class GatewayShards implements AutoCloseable {
   private final List<Integer> shardSet;
   private final List<GatewayShard> startedShards = new CopyOnWriteArrayList<>();
 
-  /** Serves no shard before {@link #startNewShards}. An empty {@code shardSet} has all shards. */
+  /** Serves no shard before {@link #startNewShards}. */
   GatewayShards(
       Supplier<ClientConfig> nodes,
-      List<Integer> shardSet,
+      GatewayOptions options,
       MemoryBudget memory,
       MeterRegistry registry) {
-    this.shardSet = shardSet;
+    shardSet = options.getShards();
+    settings = options.bindSettings();
+    readOverrides = options.settings().get("read").toPlainMap();
+    // Decoded events take about three times their encoded size.
+    relayLimit = new FairLimit(settings.relayBytes() / (3 * Relays.BUFFER_BYTES));
+    waitLimit = new FairLimit(settings.maxForwardedWaits());
     this.memory = memory;
     this.registry = registry;
     streamMetrics = StreamMetrics.register(registry);
@@ -130,14 +133,15 @@ final class GatewayShards implements AutoCloseable {
     int number = shardSet.isEmpty() ? index : shardSet.get(index);
     int clientIndex = index % liveClients.size();
     var relays = new Relays(number, relayClients.get(clientIndex).client(), relayLimit, memory);
+    Map<String, Object> readSettings = new HashMap<>(readOverrides);
+    readSettings.put("cache_bytes", Math.max(1, settings.read().cacheBytes() / shardCount));
     var shard =
         new GatewayShard(
             number,
-            new Upstream(readClients.get(clientIndex).client(), waitLimit),
+            new Upstream(readClients.get(clientIndex).client(), waitLimit, settings.read().maxWait()),
             relays,
             createRecentEvents(relays, computeRecentBytes(shardCount)),
-            SettingsBinder.bind(
-                Map.of("cache_bytes", heapBytes / 8 / shardCount), ReadSettings.class),
+            SettingsBinder.bind(readSettings, ReadSettings.class),
             scheduler,
             liveClients.get(clientIndex).thread(),
             streamMetrics,
@@ -148,7 +152,7 @@ final class GatewayShards implements AutoCloseable {
   }
 
   private long computeRecentBytes(int shardCount) {
-    return Math.min(MAX_RECENT_BYTES, heapBytes / 8 / shardCount);
+    return Math.min(settings.maxRecentBytesPerShard(), settings.recentBytes() / shardCount);
   }
 
   private List<NodeClient> connectClients(
@@ -156,7 +160,7 @@ final class GatewayShards implements AutoCloseable {
     return Stream.generate(() -> connectClient(nodes, frameAllocator))
         .limit(
             Math.min(
-                countShards(nodes.get().shards().size()), ListenerSettings.DEFAULTS.threadCount()))
+                countShards(nodes.get().shards().size()), settings.binary().threadCount()))
         .toList();
   }
 

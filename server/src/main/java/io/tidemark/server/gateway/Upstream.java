@@ -21,8 +21,9 @@ import java.util.function.Supplier;
  *
  * @param readClient sends reads and waits
  * @param waitLimit counts the forwarded waits
+ * @param maxWait limits their timeouts
  */
-record Upstream(TidemarkClient readClient, FairLimit waitLimit)
+record Upstream(TidemarkClient readClient, FairLimit waitLimit, Duration maxWait)
     implements ServedShard.WaitHandler, ServedShard.GroupHandler {
   @Override
   public CompletableFuture<Message.WaitResult> awaitToken(
@@ -67,8 +68,8 @@ record Upstream(TidemarkClient readClient, FairLimit waitLimit)
             result -> new Message.WaitResult(request.id(), result.token(), result.mysqlAddress()));
   }
 
-  private static Duration limitTimeout(int timeoutMs) {
+  private Duration limitTimeout(int timeoutMs) {
     return Duration.ofMillis(
-        Math.max(1, Math.min(timeoutMs, ReadSettings.DEFAULTS.maxWait().toMillis())));
+        Math.max(1, Math.min(timeoutMs, maxWait.toMillis())));
   }
 }

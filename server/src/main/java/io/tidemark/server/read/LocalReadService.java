@@ -74,7 +74,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
       new GuardedScheduler("tidemark-overlay", OVERLAY_THREAD_COUNT);
   private final ExecutorService verifierExecutor = new GuardedScheduler("tidemark-absence", 1);
   private final ExecutorService replayExecutor;
-  private final ReadDispatcher dispatcher;
+  private final GatedReads reads;
 
   /** Creates the read path. MySQL need not be running. */
   public LocalReadService(
@@ -110,8 +110,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
         copy.log().createLookup(RowCache.countIndexedChanges(settings.cacheBytes())),
         replayExecutor,
         replayThreadCount);
-    dispatcher =
-        new ReadDispatcher(reader, executor, new FairLimit(settings.maxWaitingBytes()), memory);
+    reads = new GatedReads(copy.nodeId(), reader, executor, new FairLimit(settings.maxWaitingBytes()), memory);
   }
 
   /** Returns the shared part of the read path, for listeners that run their own dispatchers. */
@@ -122,45 +121,19 @@ public final class LocalReadService implements ReadService, AutoCloseable {
   @Override
   public CompletableFuture<MultiReadResult> read(
       Principal principal, Token token, List<ReadRequest> requests, long timeoutMs) {
-    CompletableFuture<MultiReadResult> result = new CompletableFuture<>();
-    GatedRequest.Read request =
-        new GatedRequest.Read(principal, token.position(), timeoutMs, requests) {
-          @Override
-          protected void onRows(List<RowSet> rows) {
-            runOrFail(result, () -> result.complete(createResult(token, rows)));
-          }
-
-          @Override
-          protected void onFailure(TidemarkException error) {
-            failFuture(result, error);
-          }
-        };
-    runOrFail(
-        result,
-        () -> {
-          requests.forEach(read -> ShardReader.checkPermission(principal, read.table()));
-          checkToken(token);
-          reader.admitRead(ReadRequest.countKeys(requests));
-          List<RowSet> rows = reader.tryRead(token.position(), requests);
-          if (rows != null) {
-            request.onRows(rows);
-          } else {
-            submitRequest(request);
-          }
-        });
-    return result;
+    return reads.read(principal, token, requests, timeoutMs);
   }
 
   @Override
   public CompletableFuture<Token> awaitToken(Principal principal, Token token, long timeoutMs) {
     CompletableFuture<Token> result = new CompletableFuture<>();
-    runOrFail(
+    reads.runOrFail(
         result,
         () -> {
-          checkToken(token);
+          reads.checkToken(token);
           awaitPosition(principal, token.position(), timeoutMs, result);
         });
-    return result.thenApply(visible -> createResultToken(token, visible.position()));
+    return result.thenApply(visible -> reads.createResultToken(token, visible.position()));
   }
 
   @Override
@@ -168,18 +141,18 @@ public final class LocalReadService implements ReadService, AutoCloseable {
     CompletableFuture<Token> result = new CompletableFuture<>();
     long waitMs = Math.max(0, Math.min(timeoutMs, reader.settings.maxWait().toMillis()));
     long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
-    runOrFail(
+    reads.runOrFail(
         result,
         () -> {
           reader.checkServing();
-          submitRequest(new GtidWait(principal, 0, gtids, deadlineNs, result));
+          reads.submitRequest(new GtidWait(principal, 0, gtids, deadlineNs, result));
         });
     return result;
   }
 
   @Override
   public void close() {
-    executor.execute(dispatcher::close);
+    reads.close();
     executor.shutdown();
     overlayExecutor.shutdown();
     verifierExecutor.shutdown();
@@ -213,7 +186,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
       if (end.gtidSet().containsAll(gtids)) {
         awaitPosition(principal, findPosition(end), computeRemainingMs(finalDeadlineNs), result);
       } else {
-        submitRequest(new GtidWait(principal, end.position() + 1, gtids, finalDeadlineNs, result));
+        reads.submitRequest(new GtidWait(principal, end.position() + 1, gtids, finalDeadlineNs, result));
       }
     }
 
@@ -228,7 +201,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
 
     @Override
     protected void onFailure(TidemarkException error) {
-      failFuture(
+      reads.failFuture(
           result,
           error.getCode() == ErrorCode.NOT_VISIBLE_YET
               ? TidemarkException.of(
@@ -249,64 +222,17 @@ public final class LocalReadService implements ReadService, AutoCloseable {
 
   private void awaitPosition(
       Principal principal, long position, long timeoutMs, CompletableFuture<Token> result) {
-    submitRequest(
+    reads.submitRequest(
         new GatedRequest.Wait(principal, position, timeoutMs) {
           @Override
           protected void onVisible(long visiblePosition) {
-            runOrFail(result, () -> result.complete(reader.createToken(visiblePosition)));
+            reads.runOrFail(result, () -> result.complete(reader.createToken(visiblePosition)));
           }
 
           @Override
           protected void onFailure(TidemarkException error) {
-            failFuture(result, error);
+            reads.failFuture(result, error);
           }
         });
-  }
-
-  private void submitRequest(GatedRequest request) {
-    try {
-      executor.execute(() -> dispatcher.submitRequest(request));
-    } catch (RejectedExecutionException e) {
-      request.onFailure(ReadDispatcher.createShutdownError());
-    }
-  }
-
-  private MultiReadResult createResult(Token requestToken, List<RowSet> rowSets) {
-    Token token = createResultToken(requestToken, rowSets.get(0).position());
-    List<ReadResult> results = new ArrayList<>(rowSets.size());
-    for (RowSet rows : rowSets) {
-      results.add(
-          new ReadResult(
-              Collections.unmodifiableList(Arrays.asList(rows.rows())),
-              rows.schema(),
-              token,
-              copy.nodeId(),
-              rows.isCacheable()));
-    }
-    return new MultiReadResult(results, token, copy.nodeId());
-  }
-
-  private void checkToken(Token token) {
-    reader.checkShard(token.shard());
-    reader.verifyToken(token.historyId(), token.position());
-  }
-
-  private Token createResultToken(Token requestToken, long position) {
-    // The log can have forked before the token's position while the request waited.
-    reader.verifyToken(requestToken.historyId(), requestToken.position());
-    return reader.createToken(position);
-  }
-
-  private void runOrFail(CompletableFuture<?> result, Runnable action) {
-    try {
-      action.run();
-    } catch (TidemarkException e) {
-      failFuture(result, e);
-    }
-  }
-
-  private void failFuture(CompletableFuture<?> result, TidemarkException error) {
-    reader.recordFailure(error);
-    result.completeExceptionally(error);
   }
 }

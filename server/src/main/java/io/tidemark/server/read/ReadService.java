@@ -8,20 +8,8 @@ import io.tidemark.server.security.Principal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * Token reads and visibility waits on this node's copy of its shard.
- *
- * <p>Thread-safe and non-blocking. Futures fail with a {@code TidemarkException} and may complete
- * on an I/O thread, so callbacks must not block.
- */
-public interface ReadService {
-  /**
-   * Reads {@code requests} from one committed state at or after {@code token}. A read of zero keys
-   * returns only the table's schema.
-   */
-  CompletableFuture<MultiReadResult> read(
-      Principal principal, Token token, List<ReadRequest> requests, long timeoutMs);
-
+/** Adds visibility waits on a node's copy of its shard, which are equally non-blocking. */
+public interface ReadService extends TokenReads {
   /** Completes once the local MySQL shows {@code token}, with a token of its visible position. */
   CompletableFuture<Token> awaitToken(Principal principal, Token token, long timeoutMs);
 
