@@ -34,6 +34,39 @@ final class ClientScenarios {
     return catalog.scenarios;
   }
 
+  /** Returns the faults of registered gateways, which require {@link FaultCluster#startPools}. */
+  static List<Scenario> listPoolFaults() {
+    ClientScenarios catalog = new ClientScenarios();
+    for (String signal : Scenarios.SIGNALS) {
+      String name = signal.toLowerCase(Locale.ROOT);
+      GatewayFault fault = (roles, gateway) -> gateway.sendSignal(signal);
+      catalog.addForEachGateway("pool-" + name, fault);
+      catalog.addForAllGateways("pool-" + name, AllowedDelay.ALL_SHARDS, fault);
+      // The replicas serve meanwhile, and the outage exceeds the gateways' leases.
+      catalog.scenarios.add(
+          new Scenario(
+              "whole-pool-" + name,
+              AllowedDelay.NONE,
+              roles -> {
+                Tasks.runInParallel(roles.gateways(), gateway -> fault.inject(roles, gateway));
+                Thread.sleep(OUTAGE_MS);
+                completeOutage(roles);
+              }));
+    }
+    catalog.scenarios.add(
+        new Scenario(
+            "pool-rolling-restart",
+            AllowedDelay.NONE,
+            roles -> {
+              for (FaultGateway gateway : roles.gateways()) {
+                gateway.sendSignal("TERM");
+                gateway.awaitExit();
+                gateway.restoreService();
+              }
+            }));
+    return catalog.scenarios;
+  }
+
   private void addReplicaPartitions() {
     addPartition(
         "replica", AllowedDelay.NONE, roles -> partitionClients(roles, List.of(roles.replica())));

@@ -33,6 +33,7 @@ final class FaultCluster implements AutoCloseable {
   private final List<ClientConfig.Gateway> gatewayAddresses = new ArrayList<>();
   private final TestCluster cluster;
   private ClientConfig clientConfig;
+  private boolean hasPools;
 
   FaultCluster(TestCluster.Builder builder) throws IOException {
     cluster =
@@ -55,6 +56,16 @@ final class FaultCluster implements AutoCloseable {
     FaultGateway gateway = new FaultGateway("gateway", cluster.getClientConfigFile(), List.of());
     gateways.add(gateway);
     gatewayAddresses.add(new ClientConfig.Gateway(gateway.getAddress(), false));
+  }
+
+  /** Starts a gateway for each of two shards in zone a, and one for both in zone b. */
+  void startPools() throws IOException, InterruptedException {
+    Path file = cluster.getClientConfigFile();
+    gateways.add(new FaultGateway("gateway-a0", file, List.of(), "--zone=a", "--shards=0"));
+    gateways.add(new FaultGateway("gateway-a1", file, List.of(), "--zone=a", "--shards=1"));
+    gateways.add(new FaultGateway("gateway-b", file, List.of(), "--zone=b"));
+    clientConfig = clientConfig.withoutGateways();
+    hasPools = true;
   }
 
   /**
@@ -93,7 +104,7 @@ final class FaultCluster implements AutoCloseable {
 
   /** Returns a configuration that uses the gateways, or the nodes if there is no gateway. */
   ClientConfig getGatewayConfig() {
-    return clientConfig.withGateways(gatewayAddresses);
+    return hasPools ? cluster.getClientConfig().withZone("a") : clientConfig.withGateways(gatewayAddresses);
   }
 
   TestCluster getCluster() {

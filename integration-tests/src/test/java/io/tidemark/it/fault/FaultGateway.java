@@ -20,15 +20,17 @@ final class FaultGateway implements AutoCloseable {
   private final String id;
   private final Path upstreamConfigFile;
   private final List<String> javaOptions;
+  private final List<String> poolOptions;
   private final String address = "127.0.0.1:" + TestPorts.reservePort();
   private Process process;
 
   /** Starts the process, without waiting for it to serve. */
-  FaultGateway(String id, Path upstreamConfigFile, List<String> javaOptions)
+  FaultGateway(String id, Path upstreamConfigFile, List<String> javaOptions, String... poolOptions)
       throws IOException, InterruptedException {
     this.id = id;
     this.upstreamConfigFile = upstreamConfigFile;
     this.javaOptions = javaOptions;
+    this.poolOptions = List.of(poolOptions);
     process = startProcess();
   }
 
@@ -43,6 +45,10 @@ final class FaultGateway implements AutoCloseable {
 
   void sendSignal(String signalName) throws IOException, InterruptedException {
     ProcessIdentity.sendSignal(ProcessIdentity.find(process.pid()).stream().toList(), signalName);
+  }
+
+  void awaitExit() throws InterruptedException {
+    process.waitFor();
   }
 
   /** Stops the process for {@code stopMs} of every {@code periodMs}, until the result is closed. */
@@ -78,6 +84,7 @@ final class FaultGateway implements AutoCloseable {
     ProcessBuilder builder =
         Launcher.createProcessBuilder(
             "gateway", "--client-config", upstreamConfigFile, "--listen", address);
+    builder.command().addAll(poolOptions);
     builder.environment().put("TIDEMARK_NODE_JAVA_OPTS", String.join(" ", javaOptions));
     return ChildProcesses.start(builder.redirectError(ProcessBuilder.Redirect.INHERIT));
   }

@@ -18,6 +18,8 @@ enum FaultProfile {
   SQL,
   REPAIR,
   SLOW,
+  /** Every second consumer discovers registered gateways. */
+  POOLS,
   /** Each shard has an observer at a round trip of 80 ms. */
   OBSERVERS;
   private static final int SHARD_COUNT = 2;
@@ -35,6 +37,11 @@ enum FaultProfile {
     }
     if (this == SLOW) {
       return Scenarios.listSlowMachines();
+    }
+    if (this == POOLS) {
+      return new ArrayList<>(
+          Stream.concat(ClientScenarios.listPoolFaults().stream(), Scenarios.listAll().stream())
+              .toList());
     }
     if (this == OBSERVERS) {
       return new ArrayList<>(
@@ -112,7 +119,9 @@ enum FaultProfile {
       if (!hasSchemaChanges) {
         run.setWrapper(this == SQL ? new RandomSqlFaults() : new RepairFaults(cluster));
       }
-      if (!hasExtendedChecks()) {
+      if (this == POOLS) {
+        cluster.startPools();
+      } else if (!hasExtendedChecks()) {
         cluster.startGateway();
       } else {
         cluster.startClientNetwork(listJavaOptions());
@@ -123,7 +132,7 @@ enum FaultProfile {
   }
 
   private boolean hasExtendedChecks() {
-    return this != NODES && this != SLOW && this != OBSERVERS;
+    return this != NODES && this != SLOW && this != POOLS && this != OBSERVERS;
   }
 
   private TestCluster.Builder createBuilder() {

@@ -67,6 +67,26 @@ class LocalClusterCommandsIT {
   }
 
   @Test
+  void runsGatewaysThatClientsDiscover() throws Exception {
+    runClusterCommand("start", "--gateways", 2).assertSuccess();
+    JsonNode gateways = runClusterCommand("status", "--json").parseJson().path("gateways");
+    List<ProcessIdentity> processes =
+        gateways.findValues("pid").stream()
+            .map(pid -> ProcessIdentity.find(pid.asLong()).orElseThrow())
+            .toList();
+    try {
+      assertThat(gateways.findValuesAsText("id")).containsExactly("gw-0", "gw-1");
+      assertThat(gateways.findValuesAsText("zone")).containsExactly("a", "b");
+      assertThat(runClientCommand("status").assertSuccess().stdout())
+          .containsPattern("gw-1 +b +all +serving");
+    } finally {
+      runClusterCommand("start", "--gateways", 0).assertSuccess();
+    }
+    assertThat(processes).hasSize(2).noneMatch(ProcessIdentity::isRunning);
+    assertThat(runClientCommand("topology", "--json").parseJson().path("gateways")).isEmpty();
+  }
+
+  @Test
   void readsRowOfTailedEvent() throws Exception {
     runClientCommand(
             "sql",

@@ -71,7 +71,7 @@ public final class Observers implements AutoCloseable {
       startObserver(shard, this::recordSnapshots);
       startObserver(client, new ClientObserver(shard, "multi_key", () -> isStopped)::recordReads);
       startObserver(jdbc, new ClientObserver(shard, "jdbc", () -> isStopped)::recordSqlReads);
-      if (!gatewayConfig.gateways().isEmpty()) {
+      if (!gatewayConfig.equals(config)) {
         startObserver(
             gatewayClient,
             new ClientObserver(shard, "gateway_multi_key", () -> isStopped)::recordReads);
