@@ -1,5 +1,4 @@
 package io.tidemark.cli.cluster;
-import org.jspecify.annotations.Nullable;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.CommandException;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -81,7 +81,8 @@ final class ClusterInitCommand extends BaseCommand {
     } catch (IllegalArgumentException e) {
       throw new CommandException(hostsFile + ": " + e.getMessage(), e);
     }
-    List<GatewayLayout.Assignment> gateways = assignGateways(nodes.size() / ShardSpec.NODES_PER_SHARD);
+    List<GatewayLayout.Assignment> gateways =
+        assignGateways(nodes.size() / ShardSpec.NODES_PER_SHARD);
     ClusterDirectory directory = new ClusterDirectory(outputDirectory);
     directory.initialize(nodes, Map.of(), Map.of());
     PrivateFiles.createDirectories(directory.getBundlesDirectory());
@@ -130,7 +131,8 @@ final class ClusterInitCommand extends BaseCommand {
       table.addRow(gateway.machine(), gateway.shards(), files.directory());
     }
     printResult("\n" + table);
-    printProgress("Copy each gateway's bundle to /etc/tidemark-gateway on its host, and run there:");
+    printProgress(
+        "Copy each gateway's bundle to /etc/tidemark-gateway on its host, and run there:");
     printProgress("  systemctl enable --now tidemark-gateway");
   }
 

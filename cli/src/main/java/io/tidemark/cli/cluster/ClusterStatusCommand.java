@@ -1,8 +1,8 @@
 package io.tidemark.cli.cluster;
-import io.tidemark.server.admin.GatewayStatus;
 
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.server.admin.GatewayStatus;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -18,6 +18,9 @@ final class ClusterStatusCommand extends LocalClusterCommand {
     LocalCluster cluster = LocalCluster.open(dataDirectory);
     List<NodeStatus> statuses = cluster.getStatuses();
     List<GatewayStatus> gateways = new LocalGateways(cluster).getStatuses();
-    printResult(isJson ? StatusReport.formatJson(statuses, gateways) : StatusReport.formatTables(statuses, gateways));
+    printResult(
+        isJson
+            ? StatusReport.formatJson(statuses, gateways)
+            : StatusReport.formatTables(statuses, gateways));
   }
 }

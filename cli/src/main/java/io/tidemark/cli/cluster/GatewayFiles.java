@@ -1,7 +1,7 @@
 package io.tidemark.cli.cluster;
-import io.tidemark.protocol.HostPort;
 
 import io.tidemark.client.ClientConfig;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.config.TextFiles;
 import io.tidemark.server.security.ApiKeys;

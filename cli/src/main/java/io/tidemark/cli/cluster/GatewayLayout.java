@@ -13,7 +13,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Divides gateway machines into pools, so that each zone has one for every shard set. Stateless. */
+/**
+ * Divides gateway machines into pools, so that each zone has one for every shard set. Stateless.
+ */
 final class GatewayLayout {
   /** A gateway decodes every event of its shards, which limits their number. */
   private static final int DEFAULT_SET_SIZE = 16;
@@ -32,7 +34,10 @@ final class GatewayLayout {
   static List<Assignment> assignShards(
       List<Machine> machines, int shardCount, @Nullable Integer setCount) {
     int minZoneSize =
-        machines.stream().collect(Collectors.groupingBy(GatewayLayout::getZoneKey)).values().stream()
+        machines.stream()
+            .collect(Collectors.groupingBy(GatewayLayout::getZoneKey))
+            .values()
+            .stream()
             .mapToInt(List::size)
             .min()
             .orElseThrow(() -> new IllegalArgumentException("expected at least one host"));

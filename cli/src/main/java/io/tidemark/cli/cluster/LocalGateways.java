@@ -120,7 +120,8 @@ record LocalGateways(LocalCluster cluster) {
   private List<LocalNode> listGateways() throws IOException {
     String count = Files.exists(getCountFile()) ? TextFiles.readText(getCountFile()).strip() : "0";
     if (!count.matches("[0-9]{1,2}")) {
-      throw new CommandException(getCountFile() + " must contain a number, but has '" + count + "'");
+      throw new CommandException(
+          getCountFile() + " must contain a number, but has '" + count + "'");
     }
     return IntStream.range(0, Integer.parseInt(count))
         .mapToObj(index -> new LocalNode(cluster.getDirectory(), "gw-" + index))

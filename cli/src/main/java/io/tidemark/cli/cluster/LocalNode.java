@@ -51,12 +51,12 @@ record LocalNode(ClusterDirectory directory, String id) {
    *
    * @param endsWithThisProcess whether the kernel kills it when this JVM ends
    */
-  void startProcess(List<String> arguments, Map<String, String> environment, boolean endsWithThisProcess)
+  void startProcess(
+      List<String> arguments, Map<String, String> environment, boolean endsWithThisProcess)
       throws IOException, InterruptedException {
     PrivateFiles.createDirectories(PrivateFiles.getDirectory(getLogFile()));
     ProcessBuilder builder =
-        new ProcessBuilder(
-                LocalCluster.getLauncher().toString())
+        new ProcessBuilder(LocalCluster.getLauncher().toString())
             .directory(directory.path().toFile())
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)

@@ -1,6 +1,4 @@
 package io.tidemark.cli.operator;
-import io.tidemark.server.config.ConfigValue;
-import java.util.Map;
 
 import io.tidemark.cli.cluster.GatewayFiles;
 import io.tidemark.cli.support.BaseCommand;
@@ -9,6 +7,7 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.client.RegisteredGateway;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.Zones;
+import io.tidemark.server.config.ConfigValue;
 import io.tidemark.server.gateway.Gateway;
 import io.tidemark.server.gateway.GatewayOptions;
 import io.tidemark.server.gateway.ShardRanges;
@@ -16,6 +15,7 @@ import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -89,7 +89,8 @@ public final class GatewayCommand extends BaseCommand {
     GatewayFiles files =
         certificateDirectory == null ? null : new GatewayFiles(certificateDirectory);
     NodeTls tls = files == null ? null : NodeTls.load(files.getCertificateFiles());
-    ConfigValue settings = settingsFile == null ? ConfigValue.of(Map.of()) : ConfigValue.load(settingsFile);
+    ConfigValue settings =
+        settingsFile == null ? ConfigValue.of(Map.of()) : ConfigValue.load(settingsFile);
     try {
       HostPort address = HostPort.parse(listenAddress);
       Supplier<ClientConfig> configs = clientConfig.loadReloadable();

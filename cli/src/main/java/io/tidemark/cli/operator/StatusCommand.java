@@ -1,6 +1,4 @@
 package io.tidemark.cli.operator;
-import io.tidemark.server.admin.GatewayStatus;
-import io.tidemark.server.admin.TopologyClient;
 
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
@@ -8,6 +6,8 @@ import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.admin.GatewayStatus;
+import io.tidemark.server.admin.TopologyClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
 /** The {@code status} command. Not thread-safe. */
 @Command(
     name = "status",
-    description = "Show the role and watermarks of every node, and the gateways. Fails if a shard has no primary.")
+    description =
+        "Show the role and watermarks of every node, and the gateways. Fails if a shard has no primary.")
 public final class StatusCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;
 
@@ -37,9 +38,14 @@ public final class StatusCommand extends BaseCommand {
     List<GatewayStatus> gateways =
         new TopologyClient(client)
             .fetchGatewayStatuses().stream()
-                .filter(each -> shard == null || each.shards().isEmpty() || each.shards().contains(shard))
+                .filter(
+                    each ->
+                        shard == null || each.shards().isEmpty() || each.shards().contains(shard))
                 .toList();
-    printResult(isJson ? StatusReport.formatJson(statuses, gateways) : StatusReport.formatTables(statuses, gateways));
+    printResult(
+        isJson
+            ? StatusReport.formatJson(statuses, gateways)
+            : StatusReport.formatTables(statuses, gateways));
     Set<Integer> shardsWithoutPrimary = StatusReport.findShardsWithoutPrimary(statuses);
     if (!shardsWithoutPrimary.isEmpty()) {
       throw new CommandException("shards without a primary: " + shardsWithoutPrimary);

@@ -1,13 +1,13 @@
 package io.tidemark.cli.support;
-import io.tidemark.server.admin.GatewayStatus;
-import java.util.LinkedHashMap;
-import io.tidemark.server.gateway.ShardRanges;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.server.admin.GatewayStatus;
+import io.tidemark.server.gateway.ShardRanges;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +22,8 @@ public final class StatusReport {
   private StatusReport() {}
 
   /** Returns {@code {"shards": [{"shard": 0, "nodes": [...]}], "gateways": [...]}}. */
-  public static String formatJson(List<NodeStatus> statuses, List<GatewayStatus> gateways) throws JsonProcessingException {
+  public static String formatJson(List<NodeStatus> statuses, List<GatewayStatus> gateways)
+      throws JsonProcessingException {
     List<ShardStatus> shards = new ArrayList<>();
     statuses.stream()
         .collect(Collectors.groupingBy(NodeStatus::shard, TreeMap::new, Collectors.toList()))

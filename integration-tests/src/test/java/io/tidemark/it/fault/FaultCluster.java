@@ -104,7 +104,9 @@ final class FaultCluster implements AutoCloseable {
 
   /** Returns a configuration that uses the gateways, or the nodes if there is no gateway. */
   ClientConfig getGatewayConfig() {
-    return hasPools ? cluster.getClientConfig().withZone("a") : clientConfig.withGateways(gatewayAddresses);
+    return hasPools
+        ? cluster.getClientConfig().withZone("a")
+        : clientConfig.withGateways(gatewayAddresses);
   }
 
   TestCluster getCluster() {

@@ -3,6 +3,7 @@ package io.tidemark.it.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.cluster.GatewayFiles;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.RegisteredGateway;
@@ -10,6 +11,7 @@ import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.Gateways;
+import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.testing.TestPorts;
@@ -17,9 +19,14 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.ServiceKeyClient;
 import io.tidemark.server.admin.TopologyClient;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -28,12 +35,15 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs consumers with an ordinary {@code client.json} beside three registered gateways with TLS and
@@ -41,6 +51,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(300)
 class GatewayPoolIT {
+  private static final int MAX_KEYS = 50;
   private static final Map<String, List<String>> OPTIONS_BY_ID =
       Map.of(
           "a0", List.of("--zone=a", "--shards=0"),
@@ -94,6 +105,8 @@ class GatewayPoolIT {
   static void startCluster() throws Exception {
     cluster = TestCluster.start(2);
     Gateways.issueCertificate(cluster, directory);
+    Files.writeString(
+        directory.resolve("settings.yaml"), "read: {max_keys_per_read: " + MAX_KEYS + "}");
     for (int shard = 0; shard < 2; shard++) {
       cluster.executeSql(
           shard,
@@ -228,11 +241,96 @@ class GatewayPoolIT {
         .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, gateway a0", "1, ''"})
+  void servesItsOwnAndOtherShardsOverHttp(int shard, String expectedServer) throws Exception {
+    var request = createHttpRequest("/v1/events?table=shop.counters&shard=" + shard);
+    try (var stream = new HttpEventStream(cluster, request)) {
+      stream.readObject();
+      cluster.executeSql(shard, "UPDATE shop.counters SET version = " + ++version);
+      JsonNode event = stream.readEvent();
+      String token = event.path("token").asText();
+      assertThat(event.at("/after/version").asInt()).isEqualTo(version);
+
+      JsonNode result =
+          postJson(
+              "/v1/read",
+              Map.of("token", token, "table", "shop.counters", "keys", List.of(event.path("key"))));
+      assertThat(result.at("/rows/0")).isEqualTo(event.path("after"));
+      assertThat(result.path("node").asText()).isNotEmpty().startsWith(expectedServer);
+      assertThat(postJson("/v1/wait", Map.of("token", token)).path("mysql_address").asText())
+          .isIn(
+              cluster.getClientConfig().getNodes(shard).stream()
+                  .map(ClientConfig.Node::mysqlAddress)
+                  .toList());
+
+      Token parsed = Token.parse(token);
+      Token foreign = Token.endOf(parsed.historyId() ^ 1, shard, parsed.position());
+      assertThat(
+              postJson(
+                      "/v1/read",
+                      Map.of(
+                          "token",
+                          foreign.toString(),
+                          "table",
+                          "shop.counters",
+                          "keys",
+                          List.of(event.path("key"))))
+                  .has("rows"))
+          .isFalse();
+    }
+  }
+
+  @Test
+  void appliesItsSettingsAndRefusesAnUnknownOne() throws Exception {
+    JsonNode response =
+        postJson(
+            "/v1/read",
+            Map.of(
+                "token", fetchToken(),
+                "table", "shop.counters",
+                "keys",
+                    IntStream.range(0, MAX_KEYS + 1).mapToObj(id -> Map.of("id", id)).toList()));
+    assertThat(response.at("/error/code").asText()).isEqualTo("REQUEST_TOO_LARGE");
+
+    Path file = Files.writeString(directory.resolve("invalid.yaml"), "recent_byte: 1MiB");
+    ProcessBuilder builder =
+        Gateways.createProcessBuilder(
+            cluster,
+            "127.0.0.1:" + TestPorts.reservePort(),
+            directory.resolve("invalid.log"),
+            "--settings=" + file);
+    assertThat(builder.start().waitFor()).isNotZero();
+    assertThat(builder.redirectOutput().file())
+        .content()
+        .contains("invalid.yaml:1", "recent_bytes");
+  }
+
   @Test
   void refusesAShardThatDoesNotExist() throws Exception {
     ProcessBuilder builder = createProcessBuilder("c", List.of("--shards=0-2"));
     assertThat(builder.start().waitFor()).isEqualTo(2);
     assertThat(builder.redirectOutput().file()).content().contains("shard 2 does not exist");
+  }
+
+  private static String fetchToken() throws Exception {
+    try (var stream = new HttpEventStream(cluster, createHttpRequest("/v1/events?shard=0"))) {
+      return stream.readObject().path("token").asText();
+    }
+  }
+
+  /** Returns a request to the gateway of shard 0. */
+  private static HttpRequest.Builder createHttpRequest(String pathAndQuery) {
+    URI uri = URI.create("https://127.0.0.1:" + (PORTS_BY_ID.get("a0") + 1) + pathAndQuery);
+    return cluster.newHttpRequest("s0-a", "/").uri(uri);
+  }
+
+  private static JsonNode postJson(String path, Map<String, ?> body) throws Exception {
+    var request =
+        createHttpRequest(path)
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.toBytes(body)));
+    return Json.MAPPER.readTree(cluster.sendHttpRequest(request).body());
   }
 
   private static ProcessBuilder createProcessBuilder(String id, List<String> options) {
@@ -244,6 +342,7 @@ class GatewayPoolIT {
             "--certificates=" + directory,
             "--listen=127.0.0.1:" + port,
             "--http-port=" + (port + 1),
+            "--settings=" + directory.resolve("settings.yaml"),
             "--id=" + id);
     builder.command().addAll(options);
     return builder

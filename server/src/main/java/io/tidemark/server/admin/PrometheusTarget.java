@@ -33,7 +33,11 @@ public record PrometheusTarget(List<String> targets, Map<String, String> labels)
     }
     for (RegisteredGateway gateway : topology.gateways()) {
       if (gateway.httpUrl() != null) {
-        targets.add(of(gateway.httpUrl(), gateway.zone(), Map.of("job", GATEWAY_JOB, "node", gateway.id())));
+        targets.add(
+            of(
+                gateway.httpUrl(),
+                gateway.zone(),
+                Map.of("job", GATEWAY_JOB, "node", gateway.id())));
       }
     }
     return targets;

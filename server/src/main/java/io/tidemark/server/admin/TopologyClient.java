@@ -1,11 +1,11 @@
 package io.tidemark.server.admin;
-import io.tidemark.server.topology.GatewayHeartbeat;
-import io.tidemark.client.RegisteredGateway;
-import io.tidemark.protocol.TidemarkException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.RegisteredGateway;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.server.topology.GatewayHeartbeat;
 import io.tidemark.server.topology.GossipMessage;
 import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyNode;

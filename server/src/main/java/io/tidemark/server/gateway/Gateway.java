@@ -2,8 +2,10 @@ package io.tidemark.server.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientTopology;
 import io.tidemark.client.RegisteredGateway;
@@ -12,18 +14,20 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.admin.FileReloader;
-import io.tidemark.server.admin.GatewayRegistration;
+import io.tidemark.server.admin.GatewayStatus;
 import io.tidemark.server.admin.ProcessMetrics;
 import io.tidemark.server.admin.ServiceKeyPoller;
 import io.tidemark.server.admin.TopologyClient;
 import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
-import io.tidemark.server.binary.ListenerSettings;
 import io.tidemark.server.binary.ServedShard;
-import io.tidemark.server.http.HttpListener;
-import io.tidemark.server.http.HttpSettings;
-import io.tidemark.server.http.MonitoringEndpoints;
+import io.tidemark.server.config.ConfigValue;
+import io.tidemark.server.http.ApiResponse;
+import io.tidemark.server.http.GroupEndpoints;
+import io.tidemark.server.http.HttpBackend;
+import io.tidemark.server.http.HttpRouter;
+import io.tidemark.server.http.HttpServer;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.security.ApiKeys;
@@ -36,8 +40,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,9 +57,6 @@ public final class Gateway implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
   private static final long TOPOLOGY_INTERVAL_MS = 200;
 
-  /** After this time, a gateway registers even if some of its shards are down. */
-  private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(10);
-
   /** How long a stop waits for the home shard to remove the gateway from the topology. */
   private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(3);
 
@@ -63,26 +66,26 @@ public final class Gateway implements AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final MemoryBudget memory = new MemoryBudget(registry);
-  private final PacingController pacing =
-      new PacingController(
-          ListenerSettings.DEFAULTS.toPacingSettings(), System::nanoTime, registry);
+  private final PacingController pacing;
+  private final GatewaySettings settings;
   private final AdmissionController admission =
       AdmissionController.start(AdmissionController.QuorumState.NONE, registry);
   private final ApiKeys apiKeys;
   private final GatewayOptions options;
   private final @Nullable NodeTls tls;
-  private final long startTimeNs = System.nanoTime();
   private final ServingState servingState = new ServingState();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private volatile ClientTopology topology = ClientTopology.EMPTY;
   private volatile Message.TopologyResult clientTopology = Message.TopologyResult.EMPTY;
-
-  private @Nullable GatewayRegistration registration;
+  private volatile ClientConfig httpConfig;
+  private @Nullable PoolMembership membership;
   private @Nullable BinaryServer server;
-  private boolean isRegistering;
 
-  private Gateway(ApiKeys apiKeys, GatewayOptions options) {
-    this.apiKeys = apiKeys;
+  private Gateway(ClientConfig config, GatewayOptions options, GatewaySettings settings) {
+    apiKeys = new ApiKeys(config.apiKey(), config.adminKey());
+    httpConfig = config;
+    this.settings = settings;
+    pacing = new PacingController(settings.binary().toPacingSettings(), System::nanoTime, registry);
     this.options = options;
     tls = options.tls();
     closeActions.push(admission::close);
@@ -93,7 +96,8 @@ public final class Gateway implements AutoCloseable {
   /** Starts a gateway of all shards that does not register. */
   public static Gateway start(
       Supplier<ClientConfig> configs, HostPort address, @Nullable NodeTls tls) throws IOException {
-    return start(configs, new GatewayOptions(address, null, tls, null, null));
+    return start(
+        configs, new GatewayOptions(address, null, tls, null, ConfigValue.of(Map.of()), null));
   }
 
   /**
@@ -111,7 +115,7 @@ public final class Gateway implements AutoCloseable {
       throw new IllegalArgumentException(
           "a gateway needs admin_key, or --certificates with the key file of 'certificates issue-gateway', to load the services' API keys");
     }
-    Gateway gateway = new Gateway(new ApiKeys(config.apiKey(), config.adminKey()), options);
+    Gateway gateway = new Gateway(config, options, options.bindSettings());
     try {
       gateway.startComponents(() -> configs.get().withAdminKey(nodeKey));
     } catch (IOException | RuntimeException e) {
@@ -121,35 +125,27 @@ public final class Gateway implements AutoCloseable {
     return gateway;
   }
 
-  private void startHttpListener(HostPort address) throws IOException {
-    HttpListener listener =
-        new HttpListener(
-            apiKeys, List.of(), HttpSettings.DEFAULTS, pacing, admission, memory, registry);
-    closeActions.push(listener::close);
-    new MonitoringEndpoints(servingState, registry).addRoutes(listener.getRouter());
-    listener.start(address, tls);
-  }
-
   private void startComponents(Supplier<ClientConfig> files) throws IOException {
     HostPort address = options.address();
-    RegisteredGateway entry = options.registration();
     List<ClientConfig.Shard> initialShards = fetchShards(files.get());
-    if (entry != null) {
-      checkRegistration(entry, initialShards);
-    }
     Supplier<ClientConfig> configs =
         () ->
             files.get().withDiscoveredShards(initialShards).withDiscoveredShards(topology.shards());
+    if (options.registration() != null) {
+      membership = new PoolMembership(options.registration(), configs);
+      closeActions.push(membership::close);
+    }
     closeActions.push(ServiceKeyPoller.start(configs, apiKeys, options.getShards())::close);
     // The cache is correct only if the subscription omits no table, which this key ensures.
     String nodeKey = requireNonNull(configs.get().adminKey());
     var shards =
         new GatewayShards(
-            () -> configs.get().withoutGateways().withApiKey(nodeKey),
-            options.getShards(),
-            memory,
-            registry);
+            () -> configs.get().withoutGateways().withApiKey(nodeKey), options, memory, registry);
     closeActions.push(shards::close);
+    Gauge.builder(
+            "tidemark.gateway.silent.shards", () -> shards.listShards(/* isLive= */ false).size())
+        .description("The shards from which this gateway has received nothing for 3 s")
+        .register(registry);
     servingState.update(NodeRole.REPLICA, true);
     ListenerContext context =
         new ListenerContext(
@@ -164,20 +160,22 @@ public final class Gateway implements AutoCloseable {
             tls == null ? null : tls::newListenerHandler,
             () -> clientTopology);
     var socketAddress = new InetSocketAddress(address.host(), address.port());
-    var listener = BinaryServer.start(socketAddress, context, ListenerSettings.DEFAULTS, registry);
+    var listener = BinaryServer.start(socketAddress, context, settings.binary(), registry);
     server = listener;
     closeActions.push(listener::close);
-    if (options.httpPort() != null) {
-      startHttpListener(new HostPort(address.host(), options.httpPort()));
-    }
-    if (entry != null) {
-      registration = new GatewayRegistration(configs, entry, this::isListed);
-      closeActions.push(registration::close);
-    }
+    httpConfig = configs.get().withGateways(List.of());
+    Consumer<ServedShard> httpShardListener =
+        options.httpPort() == null
+            ? shard -> {}
+            : startHttpServer(
+                options.httpPort(), context.shards(), () -> getStatus(shards, listener));
     var timer = new GuardedScheduler("topology", 1);
     closeActions.push(timer::shutdownNow);
     timer.scheduleWithFixedDelay(
-        () -> followTopology(shards, listener), 0, TOPOLOGY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        () -> followTopology(shards, httpShardListener.andThen(listener::addShard), configs),
+        0,
+        TOPOLOGY_INTERVAL_MS,
+        TimeUnit.MILLISECONDS);
     if (tls != null) {
       FileReloader reloader = new FileReloader(tls, registry);
       closeActions.push(reloader::close);
@@ -186,9 +184,60 @@ public final class Gateway implements AutoCloseable {
     LOGGER.info("Serving {} shards on {}", context.shards().size(), address);
   }
 
-  private void followTopology(GatewayShards shards, BinaryServer listener) {
+  /** Returns the action that serves an added shard too. */
+  private Consumer<ServedShard> startHttpServer(
+      int port, List<ServedShard> shards, Supplier<GatewayStatus> status) throws IOException {
+    var httpShards =
+        new GatewayHttpShards(options.getServerId(), settings.read().maxWaitingBytes(), memory);
+    closeActions.push(httpShards::close);
+    shards.forEach(httpShards::addShard);
+    var backend =
+        new HttpBackend(
+            apiKeys,
+            servingState,
+            httpShards,
+            () -> httpConfig,
+            memory,
+            pacing,
+            admission,
+            registry);
+    var httpServer = new HttpServer(backend, settings.http());
+    closeActions.push(httpServer::close);
+    GroupEndpoints.addRoutes(httpServer);
+    httpServer
+        .getRouter()
+        .addRoute(
+            HttpMethod.GET,
+            GatewayStatus.PATH,
+            HttpRouter.Access.API_KEY,
+            request -> ApiResponse.ofJson(status.get()).toFuture());
+    httpServer.start(new HostPort(options.address().host(), port), tls);
+    return shard -> {
+      httpServer.addEventSource(shard.events());
+      httpShards.addShard(shard);
+    };
+  }
+
+  private GatewayStatus getStatus(GatewayShards shards, BinaryServer listener) {
+    RegisteredGateway entry = options.registration();
+    List<Integer> silentShards = shards.listShards(/* isLive= */ false);
+    String state = silentShards.isEmpty() ? "serving" : "degraded";
+    return new GatewayStatus(
+        entry == null ? options.address().toString() : entry.id(),
+        httpConfig.zone(),
+        ProcessHandle.current().pid(),
+        entry == null ? options.address().toString() : entry.address(),
+        entry == null ? null : entry.httpUrl(),
+        options.getShards(),
+        servingState.getRole().isServing() ? state : "stopping",
+        listener.countClients(),
+        silentShards.isEmpty() ? "" : "no events from shards " + ShardRanges.format(silentShards));
+  }
+
+  private void followTopology(
+      GatewayShards shards, Consumer<ServedShard> shardListener, Supplier<ClientConfig> configs) {
     for (ServedShard shard : shards.startNewShards()) {
-      listener.addShard(shard);
+      shardListener.accept(shard);
       LOGGER.info("Serving the added shard {}", shard.reader().getShard());
     }
     ClientTopology newTopology = shards.getTopology();
@@ -196,38 +245,12 @@ public final class Gateway implements AutoCloseable {
       topology = newTopology;
       clientTopology = newTopology.toMessage(Message.TopologyNotice.NO_SHARD);
     }
-    if (registration != null && !isRegistering && isReady(shards)) {
-      isRegistering = true;
-      registration.start();
+    ClientConfig config = configs.get().withGateways(List.of());
+    if (!config.equals(httpConfig)) {
+      httpConfig = config;
     }
-  }
-
-  private boolean isReady(GatewayShards shards) {
-    return shards.listShards(/* isLive= */ false).isEmpty()
-        || (!shards.listShards(/* isLive= */ true).isEmpty()
-            && System.nanoTime() - startTimeNs >= READINESS_TIMEOUT.toNanos());
-  }
-
-  private boolean isListed() {
-    return topology.gateways().stream().anyMatch(each -> each.equals(options.registration()));
-  }
-
-  private static void checkRegistration(RegisteredGateway entry, List<ClientConfig.Shard> shards) {
-    entry.shards().stream()
-        .filter(shard -> shard >= shards.size())
-        .findFirst()
-        .ifPresent(
-            shard -> {
-              throw new IllegalArgumentException(
-                  "shard %d does not exist; the cluster has the shards 0 to %d"
-                      .formatted(shard, shards.size() - 1));
-            });
-    String nodeHost = HostPort.parse(shards.get(0).nodes().get(0).address()).host();
-    if (HostPort.isLoopback(HostPort.parse(entry.address()).host())
-        && !HostPort.isLoopback(nodeHost)) {
-      throw new IllegalArgumentException(
-          "consumers on other machines cannot reach the loopback address %s, so it cannot be registered"
-              .formatted(entry.address()));
+    if (membership != null) {
+      membership.update(topology, shards);
     }
   }
 
@@ -236,9 +259,10 @@ public final class Gateway implements AutoCloseable {
    * #REMOVAL_TIMEOUT} and {@link #DRAIN_TIMEOUT}.
    */
   public synchronized void drainConsumers() throws InterruptedException {
-    if (registration != null) {
-      registration.leaveTopology();
-      waitUntil(() -> !isListed(), REMOVAL_TIMEOUT);
+    PoolMembership pool = membership;
+    if (pool != null) {
+      pool.leaveTopology();
+      waitUntil(() -> !pool.isListed(), REMOVAL_TIMEOUT);
     }
     // The role moves the clients that list this gateway, and all while the home shard is down.
     servingState.update(NodeRole.RECOVERING, true);

@@ -1,9 +1,9 @@
 package io.tidemark.server.gateway;
-import io.tidemark.server.config.SettingsBinder;
-import io.tidemark.server.config.ConfigValue;
 
 import io.tidemark.client.RegisteredGateway;
 import io.tidemark.protocol.HostPort;
+import io.tidemark.server.config.ConfigValue;
+import io.tidemark.server.config.SettingsBinder;
 import io.tidemark.server.security.NodeTls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,4 @@
 package io.tidemark.server.gateway;
-import java.util.HashMap;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.client.ClientConfig;
@@ -9,7 +8,6 @@ import io.tidemark.client.EventLoops;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.internal.transport.FrameAllocator;
 import io.tidemark.protocol.task.GuardedScheduler;
-import io.tidemark.server.binary.ListenerSettings;
 import io.tidemark.server.binary.ServedShard;
 import io.tidemark.server.config.SettingsBinder;
 import io.tidemark.server.delivery.LargeTransactionCache;
@@ -20,6 +18,7 @@ import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.read.ReadSettings;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -138,7 +137,8 @@ final class GatewayShards implements AutoCloseable {
     var shard =
         new GatewayShard(
             number,
-            new Upstream(readClients.get(clientIndex).client(), waitLimit, settings.read().maxWait()),
+            new Upstream(
+                readClients.get(clientIndex).client(), waitLimit, settings.read().maxWait()),
             relays,
             createRecentEvents(relays, computeRecentBytes(shardCount)),
             SettingsBinder.bind(readSettings, ReadSettings.class),
@@ -158,9 +158,7 @@ final class GatewayShards implements AutoCloseable {
   private List<NodeClient> connectClients(
       Supplier<ClientConfig> nodes, FrameAllocator frameAllocator) {
     return Stream.generate(() -> connectClient(nodes, frameAllocator))
-        .limit(
-            Math.min(
-                countShards(nodes.get().shards().size()), settings.binary().threadCount()))
+        .limit(Math.min(countShards(nodes.get().shards().size()), settings.binary().threadCount()))
         .toList();
   }
 

@@ -9,7 +9,6 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.binary.ServedShard;
 import io.tidemark.server.limit.FairLimit;
-import io.tidemark.server.read.ReadSettings;
 import io.tidemark.server.security.Principal;
 import java.time.Duration;
 import java.util.List;
@@ -69,7 +68,6 @@ record Upstream(TidemarkClient readClient, FairLimit waitLimit, Duration maxWait
   }
 
   private Duration limitTimeout(int timeoutMs) {
-    return Duration.ofMillis(
-        Math.max(1, Math.min(timeoutMs, maxWait.toMillis())));
+    return Duration.ofMillis(Math.max(1, Math.min(timeoutMs, maxWait.toMillis())));
   }
 }

@@ -86,6 +86,10 @@ public final class HttpListener implements AutoCloseable {
     return services.router();
   }
 
+  void addEventSource(EventSource source) {
+    schedulers.forEach((loop, each) -> loop.execute(() -> each.streams().addSource(source)));
+  }
+
   /** Binds {@code address}, with plain HTTP if {@code tls} is null. */
   public void start(HostPort address, @Nullable NodeTls tls) throws IOException {
     ChannelFuture bind =

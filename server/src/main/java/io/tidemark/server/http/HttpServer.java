@@ -2,29 +2,30 @@ package io.tidemark.server.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.protocol.HostPort;
-import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.http.HttpRouter.Access;
+import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A node's HTTP API. It uses TLS unless it binds a loopback address. Thread-safe. */
+/** The HTTP API of a node or gateway. Thread-safe. */
 public final class HttpServer implements AutoCloseable {
-  private final NodeSpec self;
-  private final NodeTls tls;
   private final ShardDirectory shards;
   private final HttpListener listener;
 
   /** Creates the server with its built-in routes. It accepts connections after {@link #start}. */
-  public HttpServer(NodeSpec self, NodeTls tls, HttpBackend backend, HttpSettings settings) {
-    this.self = self;
-    this.tls = tls;
+  public HttpServer(HttpBackend backend, HttpSettings settings) {
     this.shards =
-        new ShardDirectory(self, backend.servingState(), backend.clientConfigs(), backend.memory());
+        new ShardDirectory(
+            backend.localShards(),
+            backend.servingState(),
+            backend.clientConfigs(),
+            backend.memory());
     this.listener =
         new HttpListener(
             backend.apiKeys(),
-            List.of(backend.events()),
+            backend.localShards().listEventSources(),
             settings,
             backend.pacing(),
             backend.admission(),
@@ -42,10 +43,19 @@ public final class HttpServer implements AutoCloseable {
     return shards;
   }
 
-  /** Binds the node's HTTP port. */
-  public void start() throws IOException {
-    listener.start(
-        new HostPort(self.bindHost(), self.ports().http()), self.usesClientTls() ? tls : null);
+  /** Adds the routes of a node's status and role. */
+  public void addOperatorRoutes(NodeControl control) {
+    new OperatorEndpoints(control).addRoutes(getRouter());
+  }
+
+  /** Wakes the streams for the events of a shard that was added to the backend. */
+  public void addEventSource(EventSource source) {
+    listener.addEventSource(source);
+  }
+
+  /** Binds {@code address}, with plain HTTP if {@code tls} is null. */
+  public void start(HostPort address, @Nullable NodeTls tls) throws IOException {
+    listener.start(address, tls);
   }
 
   @Override
@@ -56,7 +66,7 @@ public final class HttpServer implements AutoCloseable {
 
   private static void addRoutes(HttpRouter router, HttpBackend backend, ShardDirectory shards) {
 
-    var reads = new ReadEndpoints(backend.reads(), shards, backend.admission());
+    var reads = new ReadEndpoints(shards, backend.admission());
     router.addRoute(HttpMethod.POST, "/v1/read", Access.API_KEY, reads::handleRead);
     router.addRoute(
         HttpMethod.GET,
@@ -70,6 +80,5 @@ public final class HttpServer implements AutoCloseable {
         Access.API_KEY,
         request -> EventResponseStream.createResponse(request, backend, shards));
     new MonitoringEndpoints(backend.servingState(), backend.registry()).addRoutes(router);
-    new OperatorEndpoints(backend.control()).addRoutes(router);
   }
 }

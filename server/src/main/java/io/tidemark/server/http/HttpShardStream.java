@@ -30,7 +30,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's part of an HTTP event stream. This node's own shard is served from shared JSON
+ * One shard's part of an HTTP event stream. The server's own shards are served from shared JSON
  * batches. Snapshots, whose lines carry the subscriber's cursor, and other shards are encoded per
  * subscriber. Not thread-safe.
  */
@@ -146,7 +146,7 @@ final class HttpShardStream implements RelaySubscription.Route, AutoCloseable {
 
   @Override
   public boolean isLocal(StartPosition from) {
-    return !hasFailedLocally && context.shards().isLocal(shard);
+    return !hasFailedLocally && context.backend().localShards().findEvents(shard) != null;
   }
 
   @Override
@@ -165,7 +165,7 @@ final class HttpShardStream implements RelaySubscription.Route, AutoCloseable {
     return backend
         .admission()
         .subscribe(
-            backend.events(),
+            Objects.requireNonNull(backend.localShards().findEvents(shard)),
             request,
             AdmittedSubscription.Backpressure.NONE,
             context.onReadable());

@@ -20,9 +20,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Handles {@code POST /v1/read} and {@code POST /v1/wait}. Thread-safe. */
-record ReadEndpoints(ReadService reads, ShardDirectory shards, AdmissionController admission) {
+record ReadEndpoints(ShardDirectory shards, AdmissionController admission) {
   private static final int DEFAULT_TIMEOUT_MS = 5_000;
   private static final int LARGE_RESULT_BYTES = 128 << 10;
   static final int MAX_TIMEOUT_MS = 60_000;
@@ -115,8 +116,8 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards, AdmissionControll
       ApiRequest request, Token token, List<ReadRequest> requests, Duration timeout) {
     admission.getUsage(request.getPrincipal().getName()).admitRead(ReadRequest.countKeys(requests));
     return routeRequest(
-        token.shard(),
-        () ->
+        shards.getLocalShards().findReads(token),
+        reads ->
             reads
                 .read(
                     request.getPrincipal(),
@@ -130,11 +131,13 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards, AdmissionControll
   /**
    * Forwards a request for another shard, or one that this copy refuses because of a quarantine.
    */
-  private <T> CompletableFuture<T> routeRequest(
-      int shard, Supplier<CompletableFuture<T>> local, Supplier<CompletableFuture<T>> remote) {
-    return shards.isLocal(shard)
+  private static <C, T> CompletableFuture<T> routeRequest(
+      @Nullable C localCopy,
+      Function<C, CompletableFuture<T>> local,
+      Supplier<CompletableFuture<T>> remote) {
+    return localCopy != null
         ? local
-            .get()
+            .apply(localCopy)
             .exceptionallyCompose(
                 failure ->
                     QuarantinedException.isCauseOf(failure)
@@ -147,16 +150,26 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards, AdmissionControll
   private CompletableFuture<VisiblePosition> routeWait(
       int shard,
       Duration timeout,
-      Supplier<CompletableFuture<VisiblePosition>> local,
+      Function<ReadService, CompletableFuture<Token>> localWait,
       Function<Duration, CompletableFuture<VisiblePosition>> remote) {
     long startTimeNs = System.nanoTime();
     Supplier<CompletableFuture<VisiblePosition>> forward =
         () ->
             remote.apply(getForwardingTimeout(timeout.minusNanos(System.nanoTime() - startTimeNs)));
-    if (shards.isLocal(shard) && shards.isPrimary()) {
-      return local.get().thenCompose(position -> forward.get().exceptionally(failure -> position));
+    if (!(shards.getLocalShards() instanceof LocalShards.OfNode node)
+        || node.self().shard() != shard) {
+      return forward.get();
     }
-    return routeRequest(shard, local, forward);
+    String mysqlAddress = node.self().getMysqlAddress().toString();
+    Function<ReadService, CompletableFuture<VisiblePosition>> local =
+        localWait.andThen(
+            wait -> wait.thenApply(token -> new VisiblePosition(token, mysqlAddress)));
+    if (shards.isPrimary()) {
+      return local
+          .apply(node.reads())
+          .thenCompose(position -> forward.get().exceptionally(failure -> position));
+    }
+    return routeRequest(node.reads(), local, forward);
   }
 
   private CompletableFuture<VisiblePosition> awaitToken(
@@ -165,10 +178,7 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards, AdmissionControll
     return routeWait(
         token.shard(),
         timeout,
-        () ->
-            reads
-                .awaitToken(request.getPrincipal(), token, timeout.toMillis())
-                .thenApply(this::createLocalPosition),
+        reads -> reads.awaitToken(request.getPrincipal(), token, timeout.toMillis()),
         remoteTimeout -> shards.getClient(request).waitForTokenAsync(token, remoteTimeout));
   }
 
@@ -182,16 +192,9 @@ record ReadEndpoints(ReadService reads, ShardDirectory shards, AdmissionControll
     return routeWait(
         shard,
         timeout,
-        () ->
-            reads
-                .awaitGtids(request.getPrincipal(), gtids, timeout.toMillis())
-                .thenApply(this::createLocalPosition),
+        reads -> reads.awaitGtids(request.getPrincipal(), gtids, timeout.toMillis()),
         remoteTimeout ->
             shards.getClient(request).waitForGtidAsync(shard, gtidText, remoteTimeout));
-  }
-
-  private VisiblePosition createLocalPosition(Token token) {
-    return new VisiblePosition(token, shards.getLocalMysqlAddress());
   }
 
   private Token parseToken(String text) {

@@ -9,7 +9,6 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.delivery.UpstreamFrames;
 import io.tidemark.server.limit.DescriptorLimit;
 import io.tidemark.server.limit.MemoryBudget;
@@ -30,7 +29,7 @@ public final class ShardDirectory {
   /** How long a client with an outdated configuration stays open for its requests in progress. */
   private static final long CLOSE_DELAY_MS = ReadEndpoints.MAX_TIMEOUT_MS;
 
-  private final NodeSpec self;
+  private final LocalShards localShards;
   private final ServingState servingState;
   private final Supplier<ClientConfig> configs;
   private final MemoryBudget memory;
@@ -39,13 +38,13 @@ public final class ShardDirectory {
   private ClientConfig appliedConfig;
 
   ShardDirectory(
-      NodeSpec self,
+      LocalShards localShards,
       ServingState servingState,
       Supplier<ClientConfig> configs,
       MemoryBudget memory) {
     this.memory = memory;
     this.eventLoops = new EventLoops(1, new UpstreamFrames(memory, length -> {}));
-    this.self = self;
+    this.localShards = localShards;
     this.servingState = servingState;
     this.configs = configs;
     NettyTransport.setOutboundDescriptorLimit(DescriptorLimit.BINARY_LIMIT);
@@ -65,11 +64,13 @@ public final class ShardDirectory {
     TidemarkClient client = clientsByPrincipal.get(request.getPrincipal());
     if (client == null) {
       closeRevokedClients();
+      ClientConfig config = appliedConfig.withApiKey(request.getApiKey());
+      // A gateway uses other pools. Their second stream would only add to a node's traffic.
       client =
           TidemarkClient.connect(
-              appliedConfig.withApiKey(request.getApiKey()),
+              localShards instanceof LocalShards.OfNode ? config.withoutGateways() : config,
               ClientOptions.DEFAULTS
-                  .withClientName("http@" + self.id())
+                  .withClientName("http@" + localShards.getServerName())
                   .withEventLoops(eventLoops));
       clientsByPrincipal.put(request.getPrincipal(), client);
     }
@@ -90,22 +91,19 @@ public final class ShardDirectory {
     return config != getConfig();
   }
 
-  boolean isLocal(int shard) {
-    return shard == self.shard();
+  LocalShards getLocalShards() {
+    return localShards;
   }
 
   boolean isPrimary() {
     return servingState.getRole() == NodeRole.PRIMARY;
   }
 
-  String getLocalMysqlAddress() {
-    return self.getMysqlAddress().toString();
-  }
-
-  /** Refuses consumers' requests for any shard while this node is recovering. */
+  /** Refuses consumers' requests for any shard while this server is recovering or stopping. */
   void checkServing() {
     if (!servingState.getRole().isServing()) {
-      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "node " + self.id() + " is recovering");
+      throw TidemarkException.of(
+          ErrorCode.UNAVAILABLE, localShards.getServerName() + " is recovering");
     }
   }
 

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.admin.AdminServices;
 import io.tidemark.server.admin.ShardMonitor;
@@ -27,6 +28,7 @@ import io.tidemark.server.http.GroupEndpoints;
 import io.tidemark.server.http.HttpBackend;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.http.HttpServer;
+import io.tidemark.server.http.LocalShards;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.HistoryIds;
@@ -275,21 +277,21 @@ public final class Node implements AutoCloseable {
         new HttpBackend(
             apiKeys,
             servingState,
-            events,
-            reads,
-            control,
+            new LocalShards.OfNode(self, events, reads),
             admin::getClientConfig,
             memory,
             pacing,
             admission,
             registry);
-    HttpServer httpServer = addComponent(new HttpServer(self, tls, backend, settings.http()));
+    HttpServer httpServer = addComponent(new HttpServer(backend, settings.http()));
+    httpServer.addOperatorRoutes(control);
     GroupEndpoints.addRoutes(httpServer);
     admin.start(consensus, control, mysql, httpServer.getRouter());
     repairs.start(control, httpServer.getRouter());
     monitor.addTo(httpServer.getRouter());
     membership.routes().accept(httpServer.getRouter());
-    httpServer.start();
+    httpServer.start(
+        new HostPort(self.bindHost(), self.ports().http()), self.usesClientTls() ? tls : null);
   }
 
   private EventPipeline createEventPipeline(CommittedLog log, MysqlEndpoint mysql) {

@@ -1,36 +1,22 @@
 package io.tidemark.server.read;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.tidemark.mysql.control.MysqlEndpoint;
-import io.tidemark.mysql.gtid.Gtid;
-import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MultiReadResult;
-import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.protocol.wire.ReadRequest;
-import io.tidemark.server.cache.RowCache;
 import io.tidemark.server.cache.RowSet;
-import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.limit.MemoryBudget;
-import io.tidemark.server.log.CommittedLog;
-import io.tidemark.server.log.LogPrefix;
 import io.tidemark.server.security.Principal;
-import io.tidemark.server.watermark.ServingState;
-import io.tidemark.server.watermark.Watermarks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Answers the reads of callers that have no {@link ReadDispatcher} of their own. Those that must
@@ -42,8 +28,15 @@ public final class GatedReads implements TokenReads, AutoCloseable {
   private final ScheduledExecutorService executor;
   private final ReadDispatcher dispatcher;
 
-  /** {@code executor} has one thread, and unanswered requests count against {@code waitingBytes}. */
-  public GatedReads(String serverId, ShardReader reader, ScheduledExecutorService executor, FairLimit waitingBytes, MemoryBudget memory) {
+  /**
+   * {@code executor} has one thread, and unanswered requests count against {@code waitingBytes}.
+   */
+  public GatedReads(
+      String serverId,
+      ShardReader reader,
+      ScheduledExecutorService executor,
+      FairLimit waitingBytes,
+      MemoryBudget memory) {
     this.serverId = serverId;
     this.reader = reader;
     this.executor = executor;

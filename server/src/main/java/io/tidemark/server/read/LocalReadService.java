@@ -7,13 +7,11 @@ import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.NodeRole;
-import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowCache;
-import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.DecodedTransactionSource;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.limit.MemoryBudget;
@@ -22,13 +20,9 @@ import io.tidemark.server.log.LogPrefix;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -110,7 +104,9 @@ public final class LocalReadService implements ReadService, AutoCloseable {
         copy.log().createLookup(RowCache.countIndexedChanges(settings.cacheBytes())),
         replayExecutor,
         replayThreadCount);
-    reads = new GatedReads(copy.nodeId(), reader, executor, new FairLimit(settings.maxWaitingBytes()), memory);
+    reads =
+        new GatedReads(
+            copy.nodeId(), reader, executor, new FairLimit(settings.maxWaitingBytes()), memory);
   }
 
   /** Returns the shared part of the read path, for listeners that run their own dispatchers. */
@@ -186,7 +182,8 @@ public final class LocalReadService implements ReadService, AutoCloseable {
       if (end.gtidSet().containsAll(gtids)) {
         awaitPosition(principal, findPosition(end), computeRemainingMs(finalDeadlineNs), result);
       } else {
-        reads.submitRequest(new GtidWait(principal, end.position() + 1, gtids, finalDeadlineNs, result));
+        reads.submitRequest(
+            new GtidWait(principal, end.position() + 1, gtids, finalDeadlineNs, result));
       }
     }
 

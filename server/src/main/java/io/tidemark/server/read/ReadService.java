@@ -1,11 +1,8 @@
 package io.tidemark.server.read;
 
 import io.tidemark.mysql.gtid.GtidSet;
-import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.security.Principal;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Adds visibility waits on a node's copy of its shard, which are equally non-blocking. */

@@ -83,7 +83,8 @@ public final class HeartbeatSender {
 
   private void sendToNode(List<String> urls, int index, int attemptCount) {
     network
-        .apply(urls.get(Math.floorMod(index, urls.size())), new GatewayHeartbeat(gateway, isLeaving))
+        .apply(
+            urls.get(Math.floorMod(index, urls.size())), new GatewayHeartbeat(gateway, isLeaving))
         .whenCompleteAsync(
             (response, failure) -> {
               if (failure == null) {

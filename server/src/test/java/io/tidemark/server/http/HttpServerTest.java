@@ -8,6 +8,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
@@ -267,14 +268,10 @@ class HttpServerTest {
     apiKeys.setServiceKeys(List.of(createKey("first"), createKey("second")));
     server =
         new HttpServer(
-            self,
-            null,
             new HttpBackend(
                 apiKeys,
                 state,
-                events,
-                null,
-                null,
+                new LocalShards.OfNode(self, events, null),
                 () -> clientConfig,
                 new MemoryBudget(registry),
                 new PacingController(
@@ -282,6 +279,7 @@ class HttpServerTest {
                 AdmissionController.start(AdmissionController.QuorumState.NONE, registry),
                 registry),
             settings);
+    server.addOperatorRoutes(null);
     HttpRouter router = server.getRouter();
     router.addRoute(
         HttpMethod.POST,
@@ -297,7 +295,7 @@ class HttpServerTest {
         Access.API_KEY,
         request ->
             new ApiResponse.Streaming("text/plain", unused -> new EndlessStream()).toFuture());
-    server.start();
+    server.start(new HostPort(self.bindHost(), self.ports().http()), null);
   }
 
   private static ApiKeyRecord createKey(String key) {

@@ -33,8 +33,7 @@ class GatewayRegistrationSimulationTest {
       sender =
           new HeartbeatSender(
               entry,
-              () ->
-                  fleet.directory.shards().get(0).nodes().stream().map(NodeSpec::id).toList(),
+              () -> fleet.directory.shards().get(0).nodes().stream().map(NodeSpec::id).toList(),
               this::sendHeartbeat,
               task -> fleet.schedule(0, task),
               fleet.random);
@@ -117,7 +116,8 @@ class GatewayRegistrationSimulationTest {
           fleet.shards.get(0).machines.stream()
               .filter(machine -> isLeader(machine) || fleet.random.nextBoolean())
               .toList();
-      victims.forEach(fleet.random.nextBoolean() ? SimulatedMachine::kill : SimulatedMachine::pause);
+      victims.forEach(
+          fleet.random.nextBoolean() ? SimulatedMachine::kill : SimulatedMachine::pause);
       Duration outage = Duration.ofSeconds(1 + fleet.random.nextInt(25));
       assertThat(fleet.runUntil(() -> !isListed(entries), outage)).isFalse();
       victims.forEach(SimulatedMachine::recover);

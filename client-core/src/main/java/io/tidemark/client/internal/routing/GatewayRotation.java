@@ -31,7 +31,12 @@ final class GatewayRotation {
   private long nextRotationNs;
   private long nextTrialNs;
 
-  GatewayRotation(ServerPool pool, NodeSelector selector, NodeHealth health, RandomGenerator random, long nowNs) {
+  GatewayRotation(
+      ServerPool pool,
+      NodeSelector selector,
+      NodeHealth health,
+      RandomGenerator random,
+      long nowNs) {
     this.health = health;
     this.pool = pool;
     this.selector = selector;
@@ -90,7 +95,9 @@ final class GatewayRotation {
       return node;
     }
     node = drawNode(localMask);
-    return maxUsedCount > BUSY_FACTOR * (minClientCount + 1) && pool.hasEqualSpare(node, nowNs) ? node : NO_NODE;
+    return maxUsedCount > BUSY_FACTOR * (minClientCount + 1) && pool.hasEqualSpare(node, nowNs)
+        ? node
+        : NO_NODE;
   }
 
   /** Returns a random node of {@code nodeMask}, which is not 0. */

@@ -96,7 +96,9 @@ final class ServerPool {
   }
 
   private boolean isRemote(Server server) {
-    return clientZone != null && server.zone() != null && !clientZone.equalsIgnoreCase(server.zone());
+    return clientZone != null
+        && server.zone() != null
+        && !clientZone.equalsIgnoreCase(server.zone());
   }
 
   /** Returns whether the client has a zone, and the server is in it. */
