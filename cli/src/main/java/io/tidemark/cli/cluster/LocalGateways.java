@@ -91,7 +91,7 @@ record LocalGateways(LocalCluster cluster) {
 
   private void startProcess(LocalNode gateway, String zone)
       throws IOException, InterruptedException {
-    InetAddress host = InetAddress.getByName(LocalCluster.HOST);
+    InetAddress host = InetAddress.getLoopbackAddress();
     List<String> arguments;
     try (var binarySocket = new ServerSocket(0, 1, host);
         var httpSocket = new ServerSocket(0, 1, host)) {
