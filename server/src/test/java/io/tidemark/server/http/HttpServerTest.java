@@ -23,10 +23,12 @@ import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.http.HttpRouter.Access;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.pacing.PacingController;
+import io.tidemark.server.read.ReadService;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.watermark.ServingState;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -271,7 +273,7 @@ class HttpServerTest {
             new HttpBackend(
                 apiKeys,
                 state,
-                new LocalShards.OfNode(self, events, null),
+                new LocalShards.OfNode(self, events, createFailingReads()),
                 () -> clientConfig,
                 new MemoryBudget(registry),
                 new PacingController(
@@ -356,5 +358,15 @@ class HttpServerTest {
     public void close() {
       closedStreams.release();
     }
+  }
+
+  private static ReadService createFailingReads() {
+    return (ReadService)
+        Proxy.newProxyInstance(
+            ReadService.class.getClassLoader(),
+            new Class<?>[] {ReadService.class},
+            (proxy, method, arguments) -> {
+              throw new IllegalStateException("injected failure of " + method.getName());
+            });
   }
 }
