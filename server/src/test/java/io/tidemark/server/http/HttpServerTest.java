@@ -235,7 +235,6 @@ class HttpServerTest {
     assertThat(closedStreams.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
   }
 
-  /** The backend has no read service, so the handler throws a NullPointerException. */
   @Test
   void unexpectedFailureOfAReadIsRetryable() throws IOException {
     startServer(new HttpSettings(1, 4, 1_000, 2_000, Duration.ofMinutes(5)));
@@ -244,7 +243,7 @@ class HttpServerTest {
         "{\"token\": \"%s\", \"table\": \"s.t\", \"keys\": []}".formatted(Token.endOf(1, 0, 1));
 
     assertThat(exchangeText(formatPost(FIRST_KEY + CLOSE, body).replace("/echo", "/v1/read")))
-        .contains("503", "UNAVAILABLE", "NullPointerException");
+        .contains("503", "UNAVAILABLE", "IllegalStateException");
   }
 
   private void startServer(HttpSettings settings) throws IOException {
