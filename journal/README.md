@@ -50,6 +50,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Rows that do not fit the heap](decisions/large-row-limits.md)
 - [Start time, and 48 shards on one machine](decisions/launcher-and-local-cluster.md)
 - [The log fetch and the archive's units](decisions/log-fetch.md)
+- [The archive and restore to a point in time](decisions/point-in-time-restore.md)
 - [Where the time goes in the main job](decisions/main-job.md)
 - [One memory budget, without collections](decisions/memory-budget.md)
 - [The mixed benchmark](decisions/mixed-benchmark.md)

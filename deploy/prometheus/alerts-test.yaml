@@ -125,3 +125,26 @@ tests:
         eval_time: 30s
         exp_samples:
           - {labels: '{shard="0"}', value: 1}
+
+  - name: only the shard whose archive fails raises the archive's alerts
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_archive_lag_seconds{shard="0",node="a"}', values: 3x400}
+      - {series: 'tidemark_archive_lag_seconds{shard="0",node="partitioned"}', values: 0+60x400}
+      - {series: 'tidemark_archive_gaps_total{shard="0",node="a"}', values: 1x400}
+      - {series: 'tidemark_archive_restorable{shard="0",node="a"}', values: 0x100 1x300}
+      - {series: 'tidemark_archive_backup_age_seconds{shard="0",node="a"}', values: 90000x400}
+      - {series: 'tidemark_archive_backup_interval_seconds{shard="0",node="a"}', values: 86400x400}
+      - {series: 'tidemark_archive_lag_seconds{shard="1",node="b"}', values: 0+60x400}
+      - {series: 'tidemark_archive_gaps_total{shard="1",node="b"}', values: 0x350 1x50}
+      - {series: 'tidemark_archive_restorable{shard="1",node="b"}', values: 0x400}
+      - {series: 'tidemark_archive_backup_age_seconds{shard="1",node="b"}', values: 180000x400}
+      - {series: 'tidemark_archive_backup_interval_seconds{shard="1",node="b"}', values: 86400x400}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing",shard!=""})
+        eval_time: 380m
+        exp_samples:
+          - {labels: '{alertname="TidemarkArchiveLagging",shard="1"}', value: 1}
+          - {labels: '{alertname="TidemarkArchiveGap",shard="1"}', value: 1}
+          - {labels: '{alertname="TidemarkArchiveNotRestorable",shard="1"}', value: 1}
+          - {labels: '{alertname="TidemarkBackupOverdue",shard="1"}', value: 1}

@@ -195,6 +195,35 @@ groups:
         annotations:
           summary: The lag of group {{ $labels.group }} has used half of the retention of shard {{ $labels.shard }}.
 
+      - alert: TidemarkArchiveLagging
+        expr: min by (shard) (tidemark_archive_lag_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The archive of shard {{ $labels.shard }} is more than a minute behind.
+
+      - alert: TidemarkArchiveGap
+        expr: sum by (shard) (increase(tidemark_archive_gaps_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Part of the log of shard {{ $labels.shard }} expired before it was archived.
+
+      - alert: TidemarkArchiveNotRestorable
+        expr: max by (shard) (tidemark_archive_restorable) == 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: The archive of shard {{ $labels.shard }} has no backup that its log continues.
+
+      - alert: TidemarkBackupOverdue
+        expr: >-
+          min by (shard) (tidemark_archive_backup_age_seconds)
+            > 2 * max by (shard) (tidemark_archive_backup_interval_seconds)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The newest backup of shard {{ $labels.shard }} is older than two intervals.
+
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

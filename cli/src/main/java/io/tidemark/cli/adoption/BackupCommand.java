@@ -11,6 +11,7 @@ import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.TopologyClient;
+import io.tidemark.server.archive.ShardArchive;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.recovery.TermEpochs;
 import io.tidemark.server.limit.RateLimiter;
@@ -224,6 +225,12 @@ public final class BackupCommand extends BaseCommand {
     long position = Objects.requireNonNull(status.visiblePosition());
     Token token = Token.endOf(historyId, status.shard(), position);
     return new BackupSource(
-        status.shard(), nodeId, position, token.toString(), mayBeStale, node.getMysqlOptions());
+        status.shard(),
+        nodeId,
+        position,
+        token.toString(),
+        mayBeStale,
+        node.getMysqlOptions(),
+        ShardArchive.createPlacement(node.cluster(), node.credentials()));
   }
 }

@@ -6,8 +6,9 @@ import io.tidemark.it.support.CommandResult;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.server.archive.ArchiveIndex;
+import io.tidemark.server.archive.LogArchive;
+import io.tidemark.server.archive.Unit;
 import io.tidemark.server.archive.UnitMetadata;
-import io.tidemark.server.archive.UnitReader;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.log.store.LogFiles;
 import io.tidemark.server.log.store.SegmentStore;
@@ -23,7 +24,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -89,7 +89,7 @@ class ArchiveIT {
         .doesNotContain("Gap", "Fork");
     assertThat(runArchive("--once").assertSuccess().stdout()).contains("Wrote 0 units");
     assertThat(
-            ArchiveIndex.load(getArchive(), 0).getUnits().stream()
+            openArchive().loadIndex().getUnits().stream()
                 .map(unit -> unit.lastId().term())
                 .distinct())
         .hasSizeGreaterThan(2);
@@ -130,11 +130,13 @@ class ArchiveIT {
     assertThat(runArchive("--once").assertSuccess().stdout()).contains("Gap: ");
 
     cluster.executeSql(0, "XA COMMIT 'x'");
-    assertThat(
-            ArchiveIndex.load(getArchive(), 0).getUnits().stream()
-                .map(UnitMetadata::checkpoint)
-                .filter(Objects::nonNull)
-                .flatMap(checkpoint -> checkpoint.files().stream()))
+
+    Unit gap =
+        openArchive().loadIndex().getUnits().stream()
+            .filter(Unit::isGap)
+            .reduce((older, newer) -> newer)
+            .orElseThrow();
+    assertThat(openArchive().readMetadata(gap).checkpoint().files())
         .extracting(UnitMetadata.FileEntry::name)
         .contains(LogFiles.formatFileName(preparePosition, ".prepared"));
     runArchive("--check").assertSuccess();
@@ -181,14 +183,13 @@ class ArchiveIT {
 
   /** Reads each node's segments through a copy, because opening a store modifies it. */
   private void assertEqualsNodeLogs() throws Exception {
-    ArchiveIndex index = ArchiveIndex.load(getArchive(), 0);
+    ArchiveIndex index = openArchive().loadIndex();
     NavigableMap<Long, StoredEntry> archived = new TreeMap<>();
     for (ArchiveIndex.Span span : index.getSpans()) {
-      if (span.unit().checkpoint() != null) {
+      if (span.unit().isGap()) {
         archived.clear();
       }
-      UnitReader.readEntries(
-          getArchive(), span.unit(), entry -> archived.put(entry.index(), entry));
+      openArchive().readEntries(span.unit()).forEach(entry -> archived.put(entry.index(), entry));
       archived.tailMap(span.lastIndex(), false).clear();
     }
     cluster.executeSql(0, INSERT.formatted(1));
@@ -225,6 +226,10 @@ class ArchiveIT {
 
   private CommandResult runArchive(String mode) throws IOException, InterruptedException {
     return cluster.runCommand("archive", "--shard=0", "--output-dir", getArchive(), mode);
+  }
+
+  private LogArchive openArchive() {
+    return LogArchive.ofDirectory(getArchive(), 0, directory);
   }
 
   private Path getArchive() {

@@ -20,6 +20,7 @@ enum FaultProfile {
   SLOW,
   /** Every second consumer discovers registered gateways. */
   POOLS,
+  ARCHIVE,
   /** Each shard has an observer at a round trip of 80 ms. */
   OBSERVERS;
   private static final int SHARD_COUNT = 2;
@@ -55,7 +56,7 @@ enum FaultProfile {
     if (this == SQL) {
       // That scenario expects an event at every position, and XA PREPARE has none.
       scenarios.removeIf(scenario -> scenario.name().equals("stalled-consumer"));
-    } else if (this != NODES) {
+    } else if (this != NODES && this != ARCHIVE) {
       scenarios.addAll(ClientScenarios.listAll());
       scenarios.addAll(Scenarios.listAdditional());
     }
@@ -93,6 +94,7 @@ enum FaultProfile {
                   "unlogged_http_reads",
                   "unlogged_sql_reads",
                   "unlogged_snapshot_batches");
+          case ARCHIVE -> List.of("counter_reads", "restored_tables");
           default -> List.of("counter_reads");
         });
     if (!hasExtendedChecks()) {
@@ -127,12 +129,15 @@ enum FaultProfile {
         cluster.startClientNetwork(listJavaOptions());
         run.enableExtendedChecks();
       }
+      if (this == ARCHIVE) {
+        run.enableArchiveCheck();
+      }
       return run.runScenarios(scenarios);
     }
   }
 
   private boolean hasExtendedChecks() {
-    return this != NODES && this != SLOW && this != POOLS && this != OBSERVERS;
+    return this != NODES && this != SLOW && this != POOLS && this != OBSERVERS && this != ARCHIVE;
   }
 
   private TestCluster.Builder createBuilder() {
@@ -150,6 +155,9 @@ enum FaultProfile {
     }
     if (this == OBSERVERS) {
       builder.configure(ObserverScenarios::addObservers);
+    }
+    if (this == ARCHIVE) {
+      ArchiveCheck.enableArchive(builder);
     }
     return this == EVICTION ? builder.setting("read.cache_bytes", "16KiB") : builder;
   }

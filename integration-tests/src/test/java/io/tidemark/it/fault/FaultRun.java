@@ -96,6 +96,7 @@ final class FaultRun {
   private final Map<String, Long> counts = new TreeMap<>();
   private final Map<HistoryRecord.Fault, Injection> injections = new HashMap<>();
   private boolean hasExtendedChecks;
+  private boolean hasArchiveCheck;
   private FaultWrapper wrapper =
       (scenario, roles, injector) -> {
         injector.injectFault();
@@ -207,6 +208,11 @@ final class FaultRun {
         .isEmpty();
   }
 
+  /** Ends the run with an {@link ArchiveCheck}. */
+  void enableArchiveCheck() {
+    hasArchiveCheck = true;
+  }
+
   private void checkMoveTime(FaultImpact impact) {
     if (injections.get(impact.fault()).scenario().allowedDelay() == Scenario.AllowedDelay.NONE) {
       assertThat(List.of(impact.commitPauseMs(), impact.eventPauseMs(), impact.maxReadMs()))
@@ -257,6 +263,10 @@ final class FaultRun {
       BenchReport report = load.get();
       observers.awaitEnd();
       counts.putAll(observers.getCaseCounts());
+      if (hasArchiveCheck) {
+        counts.put(
+            "restored_tables", ArchiveCheck.verifyRestores(cluster, run.getSchema().database()));
+      }
       return report;
     }
   }

@@ -14,7 +14,9 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param manifest null for the first format, which has only a completion marker
  */
-public record Backup(Path directory, @Nullable BackupManifest manifest) {
+public record Backup(Path directory, @Nullable BackupManifest manifest) implements Restore.Source {
   private static final String MARKER_FILE_NAME = "tidemark-backup.txt";
 
   /** Checks that the server was fit to be copied during the whole clone, and describes it. */
@@ -82,7 +84,47 @@ public record Backup(Path directory, @Nullable BackupManifest manifest) {
     throw new IOException(directory + " is not a complete backup: no " + BackupManifest.FILE_NAME);
   }
 
-  /** Returns the MySQL version of the data. */
+  /** Returns about the size of a backup of the MySQL data directory {@code dataDirectory}. */
+  public static long estimateSizeBytes(Path dataDirectory) throws IOException {
+    try (Stream<Path> paths = Files.walk(dataDirectory)) {
+      return paths
+          .filter(path -> !String.valueOf(path.getFileName()).matches("(binlog|relay)\\.\\d+"))
+          .mapToLong(path -> path.toFile().length())
+          .sum();
+    }
+  }
+
+  @Override
+  public String describeLocation() {
+    return directory.toString();
+  }
+
+  /** Returns the file at a {@code path} of the manifest. */
+  public Path resolveFile(String path) throws IOException {
+    return BackupFiles.resolveInside(directory, path);
+  }
+
+  /** Creates the directory with the manifest's subdirectories and files, for a download. */
+  public void createEmptyFiles() throws IOException {
+    BackupManifest expected = Objects.requireNonNull(manifest);
+    Files.createDirectory(directory);
+    for (String path : expected.directories()) {
+      Files.createDirectory(resolveFile(path));
+    }
+    for (FileEntry file : expected.files()) {
+      Files.createFile(resolveFile(file.path()));
+    }
+  }
+
+  /** Makes all files and directories durable. */
+  public void syncFiles() throws IOException {
+    for (String path : BackupFiles.listPaths(directory, each -> true)) {
+      DurableFiles.sync(resolveFile(path));
+    }
+    DurableFiles.sync(directory);
+  }
+
+  @Override
   public MysqlVersion readVersion() throws IOException {
     return manifest != null
         ? MysqlVersion.parse(manifest.mysqlVersion())
@@ -90,13 +132,13 @@ public record Backup(Path directory, @Nullable BackupManifest manifest) {
             .orElseThrow(() -> createDamageError("it has no valid mysql.ibd"));
   }
 
-  /** Reads every file, and throws if one differs from the manifest. */
+  @Override
   public void verifyFiles() throws IOException {
     readFiles(path -> BackupFiles.hashFile(directory, path));
   }
 
-  /** Copies the data durably to the new directory {@code target}, and verifies the copied bytes. */
-  void copyTo(Path target) throws IOException {
+  @Override
+  public void copyTo(Path target) throws IOException {
     List<Path> subdirectories = new ArrayList<>(List.of(Files.createDirectory(target)));
     for (String path :
         manifest == null
@@ -110,8 +152,8 @@ public record Backup(Path directory, @Nullable BackupManifest manifest) {
     }
   }
 
-  IOException createDamageError(String problem) {
-    return new IOException("the backup " + directory + " is damaged: " + problem);
+  private IOException createDamageError(String problem) {
+    return Restore.createDamageError(this, problem);
   }
 
   private void readFiles(BackupFiles.FileReader reader) throws IOException {

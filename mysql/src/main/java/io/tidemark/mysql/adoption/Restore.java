@@ -1,8 +1,10 @@
 package io.tidemark.mysql.adoption;
 
 import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.MysqlLogins;
 import io.tidemark.mysql.control.MysqlServerConfig;
+import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.control.PreparedXids;
 import io.tidemark.mysql.gtid.GtidSet;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a backup into the data of a shard's seed node. Stateless. */
 public final class Restore {
@@ -19,22 +22,57 @@ public final class Restore {
     void writeState(Path copyDirectory) throws IOException;
   }
 
+  /** A backup, wherever it is stored. */
+  public interface Source {
+    /** Returns null for the first format, which has only a completion marker. */
+    @Nullable BackupManifest manifest();
+
+    /** Returns its path or URL. */
+    String describeLocation();
+
+    /** Returns the MySQL version of the data. */
+    MysqlVersion readVersion() throws IOException;
+
+    /** Reads all data, and throws if it differs from its checksums. */
+    void verifyFiles() throws IOException;
+
+    /**
+     * Copies the data durably to the new directory {@code target}, and verifies the copied bytes.
+     */
+    void copyTo(Path target) throws IOException;
+  }
+
+  /** Applies a log to the running copy of the backup. */
+  public interface LogReplay {
+    void applyLog(StagingReplica replica) throws IOException, InterruptedException, SQLException;
+  }
+
   private Restore() {}
 
   /**
    * Makes a verified copy of {@code backup}, with the accounts of {@code nodeConfig}, the base of a
    * new history in {@code dataDirectory}. Returns its GTID set. A failure leaves no data.
+   *
+   * @param replay null to restore only the backup
    */
   public static GtidSet restoreBackup(
-      Backup backup,
+      Source backup,
+      @Nullable LogReplay replay,
       MysqlServerConfig nodeConfig,
       Path dataDirectory,
       StateWriter stateWriter,
       Consumer<String> progress)
       throws IOException, InterruptedException, SQLException {
     try (StagingServer staging = new StagingServer(nodeConfig, dataDirectory.resolveSibling(""))) {
-      progress.accept("Copying " + backup.directory() + " ...");
+      progress.accept("Copying " + backup.describeLocation() + " ...");
       backup.copyTo(staging.getCopyDirectory());
+      if (replay != null) {
+        var replica = new StagingReplica(staging);
+        replica.restart();
+        rollBackPreparedTransactions(replica.getEndpoint(), xid -> {});
+        replay.applyLog(replica);
+        replica.shutDown();
+      }
       try {
         staging.startOnCopy();
       } catch (IOException e) {
@@ -43,7 +81,9 @@ public final class Restore {
             : new IOException(
                 "MySQL cannot open the backup, which may be damaged: " + e.getMessage(), e);
       }
-      rollBackPreparedTransactions(staging, progress);
+      rollBackPreparedTransactions(
+          staging.getEndpoint(),
+          xid -> progress.accept("Rolling back the prepared XA transaction " + xid));
       dropServiceLogins(staging.getSql(), progress);
       GtidSet executed = GtidSet.parse(staging.getSql().readVariable("gtid_executed"));
       BackupManifest manifest = backup.manifest();
@@ -51,7 +91,8 @@ public final class Restore {
         progress.accept("The backup has no checksums; reading every table instead ...");
         checkTables(backup, staging.getSql());
       } else if (!executed.containsAll(GtidSet.parse(manifest.gtidExecuted()))) {
-        throw backup.createDamageError(
+        throw createDamageError(
+            backup,
             "it lacks the GTIDs " + GtidSet.parse(manifest.gtidExecuted()).subtract(executed));
       }
       staging.shutDown();
@@ -61,16 +102,20 @@ public final class Restore {
     }
   }
 
-  /**
-   * They were not committed at the time of the backup, and the new log does not have their rows.
-   */
-  private static void rollBackPreparedTransactions(StagingServer staging, Consumer<String> progress)
-      throws SQLException {
-    staging.getSql().execute("SET sql_log_bin = OFF");
-    try (Connection connection = staging.getEndpoint().openConnection()) {
+  static IOException createDamageError(Source backup, String problem) {
+    return new IOException("the backup " + backup.describeLocation() + " is damaged: " + problem);
+  }
+
+  /** They were not committed at the time of the backup. The feed applies their rows at a commit. */
+  private static void rollBackPreparedTransactions(
+      MysqlEndpoint endpoint, Consumer<String> listener) throws SQLException {
+    try (AdminSession session = new AdminSession(endpoint);
+        Connection connection = endpoint.openConnection()) {
+      var sql = new SqlRunner(session);
+      sql.execute("SET sql_log_bin = OFF");
       for (String xid : PreparedXids.readXids(connection)) {
-        progress.accept("Rolling back the prepared XA transaction " + xid);
-        staging.getSql().execute("XA ROLLBACK " + xid);
+        listener.accept(xid);
+        sql.execute("XA ROLLBACK " + xid);
       }
     }
   }
@@ -93,7 +138,7 @@ public final class Restore {
    * InnoDB verifies each page that it reads. CHECK reads the indexes, and CHECKSUM the off-page
    * values.
    */
-  private static void checkTables(Backup backup, SqlRunner server)
+  private static void checkTables(Source backup, SqlRunner server)
       throws IOException, SQLException {
     for (AdminSession.ResultRow row :
         server.execute(
@@ -116,7 +161,7 @@ public final class Restore {
         }
       } catch (SQLException e) {
         IOException error =
-            backup.createDamageError("MySQL cannot read " + table + ": " + e.getMessage());
+            createDamageError(backup, "MySQL cannot read " + table + ": " + e.getMessage());
         error.initCause(e);
         throw error;
       }

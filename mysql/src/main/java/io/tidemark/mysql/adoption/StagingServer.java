@@ -85,30 +85,46 @@ final class StagingServer implements AutoCloseable {
     DurableFiles.deleteRecursively(dataDirectory);
     DurableFiles.deleteRecursively(getCopyDirectory());
     MysqlProcess.initialize(config, dataDirectory);
-    startProcess(dataDirectory, config.createServerOptions(dataDirectory));
+    startProcess(dataDirectory, config.createServerOptions(dataDirectory), getEndpoint());
   }
 
   /** Starts on the copy and gives it the cluster's accounts, without adding a GTID. */
   void startOnCopy() throws IOException, InterruptedException {
-    List<String> statements = new ArrayList<>(List.of("SET sql_log_bin = OFF"));
+    List<String> statements = new ArrayList<>(List.of(StagingReplica.REMOVAL_STATEMENT));
     statements.add(config.accounts().getRemovalStatement());
     statements.addAll(config.accounts().getCreationStatements());
+    // Native replication of XA transactions is crash-safe only with this option.
+    startOnCopy(statements, Map.of("log_replica_updates", "1"), getEndpoint());
+  }
+
+  /**
+   * Starts on the copy, and runs {@code statements}, which add no GTID and create {@code login}.
+   */
+  void startOnCopy(List<String> statements, Map<String, String> extraOptions, MysqlEndpoint login)
+      throws IOException, InterruptedException {
     Path initFile =
         Files.writeString(
-            directory.resolve("accounts.sql"), String.join(";\n", statements) + ";\n");
+            directory.resolve("accounts.sql"),
+            "SET sql_log_bin = OFF;\n" + String.join(";\n", statements) + ";\n");
     Map<String, String> options = config.createServerOptions(getCopyDirectory());
     options.put("init_file", initFile.toString());
     options.put("super_read_only", "0");
     RELAXED_VARIABLES.forEach((name, value) -> options.put("loose_" + name, value));
+    options.putAll(extraOptions);
+    startProcess(getCopyDirectory(), options, login);
+  }
 
-    // Native replication of XA transactions is crash-safe only with this option.
-    options.put("log_replica_updates", "1");
-    startProcess(getCopyDirectory(), options);
+  MysqlProcess getProcess() {
+    return Objects.requireNonNull(process);
   }
 
   void shutDown() throws InterruptedException, SQLException {
-    sql.execute("FLUSH NO_WRITE_TO_BINLOG BINARY LOGS, ENGINE LOGS");
-    Objects.requireNonNull(process).shutDown(SHUTDOWN_TIMEOUT);
+    shutDown(sql);
+  }
+
+  void shutDown(SqlRunner administrator) throws InterruptedException, SQLException {
+    administrator.execute("FLUSH NO_WRITE_TO_BINLOG BINARY LOGS, ENGINE LOGS");
+    getProcess().shutDown(SHUTDOWN_TIMEOUT);
   }
 
   /** Moves the stopped server's copy to {@code dataDirectory}, which must not exist. */
@@ -123,11 +139,11 @@ final class StagingServer implements AutoCloseable {
     DurableFiles.deleteRecursively(directory);
   }
 
-  private void startProcess(Path dataDirectory, Map<String, String> options)
+  private void startProcess(Path dataDirectory, Map<String, String> options, MysqlEndpoint login)
       throws IOException, InterruptedException {
     killProcess();
     process = MysqlProcess.start(config.installation(), dataDirectory, options);
-    process.awaitReady(config.getNodeEndpoint());
+    process.awaitReady(login);
   }
 
   private void killProcess() {

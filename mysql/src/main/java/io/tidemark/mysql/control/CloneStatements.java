@@ -39,6 +39,18 @@ public final class CloneStatements {
   }
 
   /**
+   * Makes another session's {@link #cloneLocalData} into {@code targetDirectory} fail, if it runs.
+   */
+  public void cancelLocalClone(Path targetDirectory, Duration timeout) throws SQLException {
+    String path = targetDirectory.toAbsolutePath().normalize().toString();
+    for (AdminSession.ResultRow row : session.execute(timeout, "SHOW FULL PROCESSLIST")) {
+      if (row.get("Info").startsWith("CLONE LOCAL ") && row.get("Info").contains(path)) {
+        session.killConnection(timeout, Long.parseLong(row.get("Id")));
+      }
+    }
+  }
+
+  /**
    * Copies the data of {@code donor} into {@code targetDirectory}, which must not exist.
    *
    * @param caCertificate the authority of the donor's certificate, or null if TLS is optional

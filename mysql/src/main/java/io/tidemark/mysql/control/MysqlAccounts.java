@@ -28,9 +28,7 @@ public record MysqlAccounts(
   /** Returns the statements that create the accounts. They need {@code partial_revokes=ON}. */
   public List<String> getCreationStatements() {
     String application = formatApplicationAccount();
-    List<String> statements = new ArrayList<>();
-    statements.add(formatCreateUser(NODE_ACCOUNT, nodePassword, ""));
-    statements.add("GRANT ALL ON *.* TO " + NODE_ACCOUNT + " WITH GRANT OPTION");
+    List<String> statements = new ArrayList<>(formatAdministrator(NODE_USER, nodePassword));
     statements.add(formatCreateUser(CLONE_ACCOUNT, nodePassword, " REQUIRE SSL"));
     // Without CONNECTION_ADMIN, the offline mode of each promotion would end a running clone.
     statements.add("GRANT BACKUP_ADMIN, CONNECTION_ADMIN ON *.* TO " + CLONE_ACCOUNT);
@@ -41,6 +39,16 @@ public record MysqlAccounts(
     statements.add(
         "REVOKE INSERT, UPDATE, DELETE, CREATE, DROP ON performance_schema.* FROM " + application);
     return statements;
+  }
+
+  /**
+   * Returns the statements that create an account with all privileges on {@value #LOOPBACK_HOST}.
+   */
+  public static List<String> formatAdministrator(String user, String password) {
+    String account = quote(user) + "@" + quote(LOOPBACK_HOST);
+    return List.of(
+        formatCreateUser(account, password, ""),
+        "GRANT ALL ON *.* TO " + account + " WITH GRANT OPTION");
   }
 
   /** Returns the statement that removes the accounts from data that already has them. */

@@ -50,6 +50,13 @@ public final class MysqlLocator {
     return openCache().installSeries(MysqlPackageCache.DEFAULT_VERSION);
   }
 
+  /**
+   * Returns the prefix of another conda-forge package in the cache, after installing it if needed.
+   */
+  public Path installPackage(String name, String version) throws IOException {
+    return openCache().installPackage(name, version);
+  }
+
   /** Returns a {@code mysql} client. It installs one only if no series is installed. */
   public Path locateClient() throws IOException {
     Optional<MysqlInstallation> found =

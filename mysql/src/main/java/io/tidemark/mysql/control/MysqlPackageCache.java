@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,38 +48,56 @@ record MysqlPackageCache(Path directory, @Nullable Path installer) {
             .findFirst()
             .orElseThrow(() -> createNotFound(required, "Put its mysqld on PATH"));
     if (!isInstalled(version)) {
-      // A file lock excludes only other processes.
-      synchronized (MysqlPackageCache.class) {
-        installUnderFileLock(version);
+      if (installer == null) {
+        throw createNotFound(
+            version,
+            "None of micromamba, mamba and conda is on PATH to install it. Install micromamba"
+                + " (https://mamba.readthedocs.io/en/latest/installation/micromamba-installation.html)");
       }
+      installUnlessPresent(
+          "mysql-" + version,
+          List.of("mysql-server=" + version, "mysql-client=" + version),
+          () -> isInstalled(version));
     }
     return getInstallation(version);
   }
 
-  private void installUnderFileLock(MysqlVersion version) throws IOException {
+  /** Returns the prefix of another package, and installs it if it is missing. */
+  Path installPackage(String name, String version) throws IOException {
+    String prefixName = name + "-" + version;
+    Path prefix = directory.resolve(prefixName);
+    installUnlessPresent(
+        prefixName,
+        List.of(name + "=" + version),
+        () -> Files.exists(prefix) && Files.notExists(getIncompleteMarker(prefixName)));
+    return prefix;
+  }
+
+  private void installUnlessPresent(
+      String prefixName, List<String> packages, BooleanSupplier isPresent) throws IOException {
     Path lockFile = Files.createDirectories(directory).resolve("lock");
-    try (FileChannel lock = FileChannel.open(lockFile, CREATE, WRITE)) {
-      lock.lock();
-      if (!isInstalled(version)) {
-        Files.writeString(getIncompleteMarker(version), "");
-        runInstaller(version, getInstallation(version).getHomeDirectory());
-        Files.delete(getIncompleteMarker(version));
+    // A file lock excludes only other processes.
+    synchronized (MysqlPackageCache.class) {
+      try (FileChannel lock = FileChannel.open(lockFile, CREATE, WRITE)) {
+        lock.lock();
+        if (!isPresent.getAsBoolean()) {
+          Files.writeString(getIncompleteMarker(prefixName), "");
+          runInstaller(packages, directory.resolve(prefixName));
+          Files.delete(getIncompleteMarker(prefixName));
+        }
       }
     }
   }
 
-  private void runInstaller(MysqlVersion version, Path prefix) throws IOException {
+  private void runInstaller(List<String> packages, Path prefix) throws IOException {
     if (installer == null) {
-      throw createNotFound(
-          version,
-          "None of micromamba, mamba and conda is on PATH to install it. Install micromamba"
-              + " (https://mamba.readthedocs.io/en/latest/installation/micromamba-installation.html)");
+      throw new IOException("Installing " + packages + " needs micromamba, mamba or conda on PATH");
     }
-    LOGGER.info("Installing MySQL {} into {} with {}", version, prefix, installer);
+    LOGGER.info("Installing {} into {} with {}", packages, prefix, installer);
     DurableFiles.deleteRecursively(prefix);
     List<String> command = new ArrayList<>(List.of(installer.toString(), "create", "-y", "-q"));
     command.addAll(List.of("-p", prefix.toString(), "--override-channels", "-c", "conda-forge"));
-    command.addAll(List.of("mysql-server=" + version, "mysql-client=" + version));
+    command.addAll(packages);
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.onExit().join().exitValue() != 0) {
@@ -94,14 +113,14 @@ record MysqlPackageCache(Path directory, @Nullable Path installer) {
 
   private boolean isInstalled(MysqlVersion version) {
     return Files.isExecutable(getInstallation(version).serverProgram())
-        && Files.notExists(getIncompleteMarker(version));
+        && Files.notExists(getIncompleteMarker("mysql-" + version));
   }
 
   private MysqlInstallation getInstallation(MysqlVersion version) {
     return new MysqlInstallation(directory.resolve("mysql-" + version + "/bin/mysqld"), version);
   }
 
-  private Path getIncompleteMarker(MysqlVersion version) {
-    return directory.resolve("mysql-" + version + ".incomplete");
+  private Path getIncompleteMarker(String prefixName) {
+    return directory.resolve(prefixName + ".incomplete");
   }
 }

@@ -1,106 +1,143 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.server.log.store.EntryId;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The units of one shard's archive, and which of their entries survive its forks. Not thread-safe.
+ * Which entries of an archived log's units survive its forks. Immutable.
+ *
+ * <p>A fork continues in a later term, so the surviving log ends at the highest entry id. Equal ids
+ * have equal prefixes, so following the predecessors from there gives the rest. The order in which
+ * the units were written does not matter: a deposed leader's overlap with its successor's.
  */
 public final class ArchiveIndex {
-  private static final Pattern UNIT_NAME =
-      Pattern.compile("\\d{10}-.*" + Pattern.quote(UnitMetadata.SUFFIX));
-
-  /** The part of {@code unit} through {@code lastIndex}, which no fork has discarded. Immutable. */
-  public record Span(UnitMetadata unit, long lastIndex) {}
-
-  private final Path directory;
-  private final int shard;
-  private final List<UnitMetadata> units = new ArrayList<>();
-  private final List<Span> spans = new ArrayList<>();
-
-  private ArchiveIndex(Path directory, int shard) {
-    this.directory = directory;
-    this.shard = shard;
+  /**
+   * The part of {@code unit} through {@code lastIndex}, which no fork has discarded. Immutable.
+   *
+   * @param unit entries, or the checkpoint of a gap
+   */
+  public record Span(Unit unit, long lastIndex) {
+    EntryId getLastId() {
+      return new EntryId(unit.lastId().term(), lastIndex);
+    }
   }
 
-  /** Reads the metadata of all units, and throws unless they are one whole log of {@code shard}. */
-  public static ArchiveIndex load(Path directory, int shard) throws IOException {
-    var index = new ArchiveIndex(directory, shard);
-    try (Stream<Path> files = Files.list(directory)) {
-      for (Path file :
-          files
-              .filter(each -> UNIT_NAME.matcher(String.valueOf(each.getFileName())).matches())
-              .sorted()
-              .toList()) {
-        index.addUnit(UnitReader.readMetadata(file));
+  private final List<Unit> units;
+  private final NavigableMap<Long, Span> spansByLastIndex = new TreeMap<>();
+
+  ArchiveIndex(Collection<Unit> allUnits) {
+    units = allUnits.stream().sorted(Comparator.comparing(Unit::lastId)).toList();
+    NavigableMap<EntryId, List<Unit>> linksByLastId = new TreeMap<>();
+    units.stream()
+        .filter(unit -> !unit.isCheckpoint() || unit.isGap())
+        .forEach(
+            unit ->
+                linksByLastId.computeIfAbsent(unit.lastId(), id -> new ArrayList<>()).add(unit));
+    EntryId id = linksByLastId.isEmpty() ? null : linksByLastId.lastKey();
+    while (id != null) {
+      Unit link = findLink(linksByLastId, id);
+      // After a missing unit, the next lower one can be of a discarded history with higher indexes.
+      if (link != null
+          && (spansByLastIndex.isEmpty()
+              || id.index()
+                  <= spansByLastIndex.firstEntry().getValue().unit().previousId().index())) {
+        spansByLastIndex.put(id.index(), new Span(link, id.index()));
+        id = link.previousId();
+      } else {
+        id = linksByLastId.lowerKey(id);
       }
     }
-    return index;
   }
 
-  /** Returns all units in the order of their creation. */
-  public List<UnitMetadata> getUnits() {
-    return Collections.unmodifiableList(units);
+  /** Returns all units, including discarded and redundant ones, ordered by their last entry. */
+  public List<Unit> getUnits() {
+    return units;
   }
 
-  /** Returns the surviving log, oldest first. */
+  /** Returns the surviving log, oldest first. A unit can be missing between two spans. */
   public List<Span> getSpans() {
-    return Collections.unmodifiableList(spans);
+    return List.copyOf(spansByLastIndex.values());
   }
 
   /** Returns the last surviving entry, or {@link EntryId#NONE}. */
   public EntryId getLastId() {
-    return spans.isEmpty() ? EntryId.NONE : findIdAtOrBefore(Long.MAX_VALUE);
+    return units.isEmpty() ? EntryId.NONE : units.get(units.size() - 1).lastId();
   }
 
-  /** Returns the first history id of the archived log, or 0 if the archive is empty. */
-  long getGenesisId() {
-    return units.isEmpty() ? 0 : units.get(0).genesisId();
+  /** Returns the checkpoints of the surviving log, oldest first. */
+  public List<Unit> listCheckpoints() {
+    return units.stream()
+        .filter(unit -> unit.isCheckpoint() && isSurviving(unit.lastId()))
+        .toList();
   }
 
-  /** Returns the id of the last surviving entry or checkpoint up to {@code index}. */
+  /** Returns the span with the entry after {@code id}, or null at the end, a gap or a lost unit. */
+  public @Nullable Span findSpanAfter(EntryId id) {
+    Span span = findEntrySpan(id.index() + 1);
+    if (span == null) {
+      return null;
+    }
+    EntryId previousId = span.unit().previousId();
+    boolean isInside = previousId.index() < id.index() && span.getLastId().term() == id.term();
+    return isInside || previousId.equals(id) ? span : null;
+  }
+
+  /** Returns the span that holds the entry at {@code index}, or null. */
+  @Nullable Span findEntrySpan(long index) {
+    Map.Entry<Long, Span> entry = spansByLastIndex.ceilingEntry(index);
+    Unit unit = entry == null ? null : entry.getValue().unit();
+    return entry == null
+            || unit == null
+            || unit.isCheckpoint()
+            || unit.previousId().index() >= index
+        ? null
+        : entry.getValue();
+  }
+
+  /** Returns the spans that end after {@code index}, oldest first. */
+  Collection<Span> listSpansAfter(long index) {
+    return spansByLastIndex.tailMap(index, false).values();
+  }
+
+  /** Returns the id of the last surviving entry or gap checkpoint up to {@code index}. */
   EntryId findIdAtOrBefore(long index) {
-    for (int spanIndex = spans.size() - 1; spanIndex >= 0; spanIndex--) {
-      Span span = spans.get(spanIndex);
-      if (span.unit().computeFirstIndex() <= index) {
-        return new EntryId(span.unit().lastId().term(), Math.min(index, span.lastIndex()));
-      }
+    Span span = findEntrySpan(index);
+    if (span != null) {
+      return new EntryId(span.getLastId().term(), index);
     }
-    return EntryId.NONE;
+    Map.Entry<Long, Span> earlier = spansByLastIndex.floorEntry(index);
+    return earlier == null ? EntryId.NONE : earlier.getValue().getLastId();
   }
 
-  /** Appends {@code unit}, and discards the entries after the one that it follows. */
-  void addUnit(UnitMetadata unit) throws IOException {
-    Path file = directory.resolve(unit.formatFileName());
-    if (unit.shard() != shard) {
-      throw new IOException(
-          "%s belongs to shard %d, not to shard %d; use one directory per shard"
-              .formatted(file, unit.shard(), shard));
-    }
-    if (!units.isEmpty() && unit.genesisId() != getGenesisId()) {
-      throw new IOException(file + " belongs to another log than the units before it");
-    }
-    long previousIndex = unit.previousId().index();
-    if (unit.sequence() != units.size() + 1
-        || !findIdAtOrBefore(previousIndex).equals(unit.previousId())) {
-      throw new IOException(
-          "%s does not follow unit %d: a unit is missing, or two archives were mixed"
-              .formatted(file, units.size()));
-    }
-    while (!spans.isEmpty() && spans.get(spans.size() - 1).lastIndex() > previousIndex) {
-      UnitMetadata truncated = spans.remove(spans.size() - 1).unit();
-      if (truncated.computeFirstIndex() <= previousIndex) {
-        spans.add(new Span(truncated, previousIndex));
+  private boolean isSurviving(EntryId id) {
+    return findIdAtOrBefore(id.index()).equals(id)
+        || findSpanAfter(id) != null
+        || id.equals(getLastId());
+  }
+
+  /** Returns a unit with the entry {@code id}, or else a gap's checkpoint at it. */
+  private static @Nullable Unit findLink(
+      NavigableMap<EntryId, List<Unit>> linksByLastId, EntryId id) {
+    Unit gap = null;
+    for (List<Unit> links :
+        linksByLastId.subMap(id, true, new EntryId(id.term(), Long.MAX_VALUE), true).values()) {
+      for (Unit unit : links) {
+        if (unit.previousId().index() >= id.index()) {
+          continue;
+        }
+        if (!unit.isCheckpoint()) {
+          return unit;
+        }
+        gap = unit.lastId().equals(id) ? unit : gap;
       }
     }
-    units.add(unit);
-    spans.add(new Span(unit, unit.lastId().index()));
+    return gap;
   }
 }

@@ -51,7 +51,7 @@ public final class Archiver {
       FetchResponse.Header header = fetchChecked(probe.toLeaderRequest()).response().header();
       if (header.status() == FetchResponse.Status.BEHIND) {
         throw new IOException(
-            "the directory holds entry %s, but the leader's log ends at %s; the shard was returned to an earlier state, so use a new directory"
+            "the archive holds entry %s, but the leader's log ends at %s; the shard was returned to an earlier state, so use a new directory"
                 .formatted(probe.previousId(), header.commit().id()));
       }
       return header.commit();
@@ -86,7 +86,7 @@ public final class Archiver {
   private void copyCheckpoint(int shard, LogFetcher.Result result)
       throws IOException, InterruptedException {
     boolean isCopied =
-        writer.appendCheckpoint(
+        writer.appendGap(
             result.response().header(),
             (fileName, offset) ->
                 fetcher.fetchFile(result.nodeId(), new FileRequest(shard, fileName, offset)));
@@ -101,8 +101,7 @@ public final class Archiver {
 
   /** Finds the last entry that the log has not discarded. An expired one cannot be refuted. */
   private void rewindToCommonEntry() throws IOException, InterruptedException {
-    writer.finishUnit();
-    ArchiveIndex index = writer.getIndex();
+    ArchiveIndex index = writer.loadIndex();
     long commonIndex = 0;
     long discardedIndex = writer.getLastId().index();
     while (discardedIndex - commonIndex > 1) {
@@ -114,7 +113,7 @@ public final class Archiver {
         commonIndex = middleIndex;
       }
     }
-    writer.rewindTo(index.findIdAtOrBefore(commonIndex));
+    writer.continueAt(index, index.findIdAtOrBefore(commonIndex).index());
   }
 
   private LogFetcher.Result fetchChecked(FetchRequest request)

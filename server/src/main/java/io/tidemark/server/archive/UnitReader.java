@@ -1,9 +1,8 @@
 package io.tidemark.server.archive;
 
 import com.github.luben.zstd.ZstdInputStream;
-import io.tidemark.protocol.json.Json;
+import io.tidemark.server.log.LogCopy;
 import io.tidemark.server.log.store.EntryId;
-import io.tidemark.server.log.store.LogFiles;
 import io.tidemark.server.log.store.Records;
 import io.tidemark.server.log.store.StoredEntry;
 import java.io.BufferedInputStream;
@@ -13,88 +12,95 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 
-/** Reads and verifies the files that {@link UnitWriter} writes. Stateless. */
-public final class UnitReader {
+/**
+ * Reads and verifies a file that {@link UnitWriter} wrote. Immutable.
+ *
+ * @param location the unit's path or URL in its archive, for messages
+ */
+record UnitReader(Path file, String location) {
   private static final int MAX_METADATA_BYTES = 16 << 20;
   private static final int BUFFER_BYTES = 128 << 10;
 
-  private UnitReader() {}
-
-  /** Returns the metadata of {@code file}, and throws unless the file has its name and size. */
-  static UnitMetadata readMetadata(Path file) throws IOException {
+  /** Returns the metadata, and throws unless the file has its size and checksum. */
+  UnitMetadata readMetadata() throws IOException {
+    UnitMetadata metadata;
     try (var input = new RandomAccessFile(file.toFile(), "r")) {
       long envelopeEnd = input.length() - Integer.BYTES;
-      checkIntact(envelopeEnd > 0, file);
+      checkIntact(envelopeEnd > 0);
       input.seek(envelopeEnd);
       int envelopeBytes = Integer.reverseBytes(input.readInt());
       long trailerOffset = input.length() - UnitWriter.TRAILER_OVERHEAD_BYTES - envelopeBytes;
-      checkIntact(
-          envelopeBytes > 0 && envelopeBytes <= MAX_METADATA_BYTES && trailerOffset > 0, file);
+      checkIntact(envelopeBytes > 0 && envelopeBytes <= MAX_METADATA_BYTES && trailerOffset > 0);
       input.seek(trailerOffset);
       checkIntact(
           Integer.reverseBytes(input.readInt()) == UnitWriter.SKIPPABLE_FRAME_MAGIC
-              && Integer.reverseBytes(input.readInt()) == envelopeBytes + Integer.BYTES,
-          file);
+              && Integer.reverseBytes(input.readInt()) == envelopeBytes + Integer.BYTES);
       byte[] envelope = new byte[envelopeBytes];
       input.readFully(envelope);
-      UnitMetadata metadata =
-          Json.MAPPER.readValue(LogFiles.unwrapContent(file, envelope), UnitMetadata.class);
-      checkIntact(metadata.compressedBytes() == trailerOffset, file);
-      if (!file.endsWith(metadata.formatFileName())) {
-        throw new IOException(file + " was renamed from " + metadata.formatFileName());
-      }
-      return metadata;
+      metadata = JsonObjects.decodeRecord(location, envelope, UnitMetadata.class);
+      checkIntact(metadata.compressedBytes() == trailerOffset);
     }
+    checkIntact(computeChecksum(metadata.compressedBytes()) == metadata.checksum());
+    return metadata;
   }
 
-  /**
-   * Verifies the whole unit in {@code directory}, and passes its entries to {@code consumer}. A
-   * checkpoint has none.
-   */
-  public static void readEntries(Path directory, UnitMetadata unit, Consumer<StoredEntry> consumer)
-      throws IOException {
-    Path file = directory.resolve(unit.formatFileName());
-    try (InputStream content = openContent(directory, unit)) {
-      if (unit.checkpoint() != null) {
-        long expectedBytes =
-            unit.checkpoint().files().stream().mapToLong(UnitMetadata.FileEntry::sizeBytes).sum();
-        checkIntact(content.transferTo(OutputStream.nullOutputStream()) == expectedBytes, file);
-        return;
-      }
-      EntryId lastId = unit.previousId();
+  /** Returns the entries of the unit with {@code metadata}, which is no checkpoint. */
+  List<StoredEntry> readEntries(UnitMetadata metadata) throws IOException {
+    List<StoredEntry> entries = new ArrayList<>();
+    EntryId lastId = metadata.previousId();
+    try (InputStream content = openContent()) {
       for (StoredEntry entry = Records.readRecord(content, lastId);
           entry != null;
           entry = Records.readRecord(content, lastId)) {
-        consumer.accept(entry);
+        entries.add(entry);
         lastId = entry.getId();
       }
-      checkIntact(lastId.equals(unit.lastId()), file);
+    }
+    checkIntact(lastId.equals(metadata.lastId()));
+    return entries;
+  }
+
+  /** Writes the files of {@code checkpoint} into {@code directory}. */
+  void extractFiles(UnitMetadata.CheckpointContent checkpoint, Path directory) throws IOException {
+    try (InputStream content = openContent()) {
+      for (UnitMetadata.FileEntry entry : checkpoint.files()) {
+        checkIntact(LogCopy.isCheckpointFileName(entry.name()));
+        try (OutputStream output = Files.newOutputStream(directory.resolve(entry.name()))) {
+          for (long offset = 0; offset < entry.sizeBytes(); offset += BUFFER_BYTES) {
+            int partBytes = (int) Math.min(BUFFER_BYTES, entry.sizeBytes() - offset);
+            byte[] part = content.readNBytes(partBytes);
+            checkIntact(part.length == partBytes);
+            output.write(part);
+          }
+        }
+      }
     }
   }
 
-  /** Verifies the checksum of the unit in {@code directory}, and opens its uncompressed content. */
-  public static InputStream openContent(Path directory, UnitMetadata unit) throws IOException {
-    Path file = directory.resolve(unit.formatFileName());
+  private long computeChecksum(long sizeBytes) throws IOException {
     var checksum = new CRC32C();
     try (InputStream input = Files.newInputStream(file)) {
       byte[] buffer = new byte[BUFFER_BYTES];
-      for (long remainingBytes = unit.compressedBytes();
-          remainingBytes > 0;
-          remainingBytes -= BUFFER_BYTES) {
+      for (long remainingBytes = sizeBytes; remainingBytes > 0; remainingBytes -= BUFFER_BYTES) {
         checksum.update(
             buffer, 0, input.readNBytes(buffer, 0, (int) Math.min(remainingBytes, BUFFER_BYTES)));
       }
     }
-    checkIntact(checksum.getValue() == unit.checksum(), file);
+    return checksum.getValue();
+  }
+
+  private InputStream openContent() throws IOException {
     return new BufferedInputStream(new ZstdInputStream(Files.newInputStream(file)), BUFFER_BYTES);
   }
 
-  private static void checkIntact(boolean isIntact, Path file) throws IOException {
+  private void checkIntact(boolean isIntact) throws DamagedArchiveException {
     if (!isIntact) {
-      throw new IOException(file + " is damaged: it is truncated, or a checksum does not match");
+      throw new DamagedArchiveException(
+          location + " is damaged: it is truncated, or a checksum does not match");
     }
   }
 }

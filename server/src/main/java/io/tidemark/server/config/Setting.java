@@ -20,7 +20,9 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)
 public @interface Setting {
-  /** The default, which is the lowest of these terms. */
+  /**
+   * The default, which is the lowest of these terms. A {@code String} is always empty by default.
+   */
   String[] defaultValue();
 
   /** The floor of a default that depends on the machine. */

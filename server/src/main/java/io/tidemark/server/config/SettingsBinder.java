@@ -51,7 +51,9 @@ public final class SettingsBinder {
       arguments[index] =
           types[index].isRecord()
               ? bind(value, types[index])
-              : bindSetting(value, component, variables);
+              : types[index] == String.class
+                  ? bindText(value)
+                  : bindSetting(value, component, variables);
     }
     try {
       return type.getConstructor(types).newInstance(arguments);
@@ -92,6 +94,10 @@ public final class SettingsBinder {
       String key = keyPrefix + getKey(component);
       if (component.getType().isRecord()) {
         rows.append(formatRows(key + ".", component.getType()));
+      } else if (component.getType() == String.class) {
+        rows.append(
+            "| `%s` | none | text | %s |\n"
+                .formatted(key, component.getAnnotation(Setting.class).description()));
       } else {
         SettingDefinition definition = new SettingDefinition(component);
         rows.append(
@@ -131,6 +137,10 @@ public final class SettingsBinder {
       return names.stream().map(String::valueOf).collect(Collectors.joining(","));
     }
     return value instanceof Duration duration ? Quantities.formatDuration(duration) : value;
+  }
+
+  private static String bindText(ConfigValue value) {
+    return value.isPresent() ? value.asString() : "";
   }
 
   private static String getKey(RecordComponent component) {

@@ -64,6 +64,12 @@ final class AppliedLog implements CommittedLog {
 
   /** Applies the next committed entry, and returns false if it is invalid. */
   boolean applyEntry(StoredEntry entry, Predicate<EntryId> isStored) {
+    return applyEntry(entry, isStored, transaction -> {});
+  }
+
+  /** Also passes the transactions that {@code entry} completes to {@code output}. */
+  boolean applyEntry(
+      StoredEntry entry, Predicate<EntryId> isStored, Consumer<LoggedTransaction> output) {
     List<CommittedTransaction> transactions = new ArrayList<>();
     boolean isAccepted;
     try {
@@ -79,6 +85,7 @@ final class AppliedLog implements CommittedLog {
     if (isNewTerm || EntryCodec.getType(entry.payload()) == EntryCodec.CORRECTION) {
       TaskGuard.forEachGuarded(correctionListeners, Runnable::run);
     }
+    transactions.forEach(each -> output.accept(each.transaction()));
     return isAccepted;
   }
 

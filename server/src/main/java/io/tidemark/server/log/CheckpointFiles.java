@@ -159,8 +159,12 @@ final class CheckpointFiles {
     return files;
   }
 
+  static boolean isSnapshotFileName(String fileName) {
+    return FILE_NAME.matcher(fileName).matches();
+  }
+
   Path resolveSnapshotFile(String fileName) throws IOException {
-    if (!FILE_NAME.matcher(fileName).matches()) {
+    if (!isSnapshotFileName(fileName)) {
       throw new IOException("'" + fileName + "' is not the name of a snapshot file");
     }
     return directory.resolve(fileName);

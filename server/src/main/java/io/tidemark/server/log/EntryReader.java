@@ -28,6 +28,7 @@ final class EntryReader {
   private final CheckpointFiles files;
   private final Consumer<CorruptLogException> corruptionListener;
   private volatile @Nullable SegmentStore store;
+  private volatile @Nullable EntrySource source;
 
   EntryReader(
       LogTail tail,
@@ -42,6 +43,12 @@ final class EntryReader {
 
   void setStore(@Nullable SegmentStore newStore) {
     store = newStore;
+    source = newStore == null ? null : newStore::readEntries;
+  }
+
+  /** Reads from {@code newSource} instead of a store. */
+  void setSource(EntrySource newSource) {
+    source = newSource;
   }
 
   /**
@@ -146,9 +153,9 @@ final class EntryReader {
   }
 
   private List<StoredEntry> readFromStore(long fromIndex) throws IOException {
-    SegmentStore currentStore = store;
+    EntrySource currentSource = source;
     try {
-      return currentStore == null ? List.of() : currentStore.readEntries(fromIndex);
+      return currentSource == null ? List.of() : currentSource.readEntries(fromIndex);
     } catch (CorruptLogException e) {
       corruptionListener.accept(e);
       throw e;

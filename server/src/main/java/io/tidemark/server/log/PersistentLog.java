@@ -37,6 +37,7 @@ public final class PersistentLog implements Closeable {
   private final SeekIndex seekIndex = new SeekIndex();
   private final AtomicReference<@Nullable CorruptLogException> corruption = new AtomicReference<>();
   private volatile long storedGenesisId;
+  private volatile long archivedIndex = Long.MAX_VALUE;
   private final EntryReader entryReader;
   private final AppliedLog appliedLog;
   private final LogApplier applier;
@@ -129,6 +130,7 @@ public final class PersistentLog implements Closeable {
             getStore()::getSizeBytesFrom,
             CommittedLog.NO_POSITION,
             maxDeletablePosition,
+            archivedIndex,
             clock.millis());
     return checkpoints.get(expiredCount).state().getPosition();
   }
@@ -172,6 +174,7 @@ public final class PersistentLog implements Closeable {
                 currentStore::getSizeBytesFrom,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,
+                Long.MAX_VALUE,
                 clock.millis());
     return appliedLog.getLastPosition() - current.get(expiredCount).state().getPosition();
   }
@@ -190,6 +193,11 @@ public final class PersistentLog implements Closeable {
   /** Records corruption that a reader of the store found, for the next maintenance or opening. */
   public void reportCorruption(CorruptLogException error) {
     corruption.set(error);
+  }
+
+  /** Makes retention keep the entries after {@code index}, up to twice its size limit. */
+  public void setArchivedIndex(long index) {
+    archivedIndex = index;
   }
 
   /**
@@ -213,6 +221,7 @@ public final class PersistentLog implements Closeable {
             getStore()::getSizeBytesFrom,
             mysqlPosition,
             maxDeletablePosition,
+            archivedIndex,
             clock.millis());
     if (corruptCount + expiredCount > 0) {
       removeOldestCheckpoints(Math.max(corruptCount, limitToOneReplay(expiredCount)));

@@ -11,6 +11,8 @@ import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.admin.AdminServices;
 import io.tidemark.server.admin.ShardMonitor;
 import io.tidemark.server.admission.AdmissionController;
+import io.tidemark.server.archive.service.ArchiveContext;
+import io.tidemark.server.archive.service.ArchiveService;
 import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
 import io.tidemark.server.binary.ServedShard;
@@ -38,7 +40,9 @@ import io.tidemark.server.observer.ObserverConsensus;
 import io.tidemark.server.observer.ObserverRegistry;
 import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.placement.ConfiguredPlacement;
+import io.tidemark.server.quarantine.QuarantineEnd;
 import io.tidemark.server.read.LocalReadService;
+import io.tidemark.server.repair.QuarantineEndStore;
 import io.tidemark.server.repair.RepairContext;
 import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.role.DiskProbe;
@@ -88,6 +92,7 @@ public final class Node implements AutoCloseable {
   private final ShardMonitor monitor;
   private final Watermarks watermarks = new Watermarks();
   private final GroupStore groupStore = new GroupStore();
+  private final QuarantineEndStore quarantineEnds = new QuarantineEndStore();
   private final ServingState servingState = new ServingState();
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -120,6 +125,7 @@ public final class Node implements AutoCloseable {
 
     Map<String, ReplicatedState> states = new HashMap<>(admin.getReplicatedStates());
     states.put(GroupStore.STATE_NAME, groupStore);
+    states.put(QuarantineEnd.STATE_NAME, quarantineEnds);
     var observers = new ObserverRegistry(admin::getNodeConfig, admin::getClientConfig);
     Membership membership =
         config.isVoter() ? startVoter(states, observers) : startObserver(states);
@@ -194,8 +200,14 @@ public final class Node implements AutoCloseable {
   private Membership startVoter(Map<String, ReplicatedState> states, ObserverRegistry observers)
       throws IOException {
     var consensusConfig = ConsensusConfig.of(config, settings.consensus(), admin::getRaftAddress);
+    if (settings.archive().isEnabled()) {
+      watermarks.setArchivedIndex(0);
+    }
     RaftConsensus consensus =
         addComponent(RaftConsensus.start(consensusConfig, tls, watermarks, states, registry));
+    if (settings.archive().isEnabled()) {
+      startArchive(consensus);
+    }
     return new Membership(
         consensus,
         router -> {
@@ -307,6 +319,20 @@ public final class Node implements AutoCloseable {
         settings.stream(),
         memory,
         registry);
+  }
+
+  private void startArchive(RaftConsensus consensus) throws IOException {
+    var context =
+        new ArchiveContext(
+            admin::getNodeConfig,
+            settings.archive(),
+            settings.storage().cloneBytesPerSecond(),
+            consensus,
+            consensus.getCommittedEntries(),
+            watermarks,
+            servingState,
+            quarantineEnds);
+    addComponent(new ArchiveService(context, registry));
   }
 
   private void lockDataDirectory() throws IOException {

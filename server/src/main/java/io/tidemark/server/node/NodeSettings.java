@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import io.tidemark.server.archive.service.ArchiveSettings;
 import io.tidemark.server.binary.ListenerSettings;
 import io.tidemark.server.consensus.ConsensusSettings;
 import io.tidemark.server.delivery.StreamSettings;
@@ -21,5 +22,6 @@ public record NodeSettings(
     SnapshotSettings snapshot,
     ReadSettings read,
     RepairSettings repair,
+    ArchiveSettings archive,
     ListenerSettings binary,
     HttpSettings http) {}

@@ -66,6 +66,11 @@ public final class DifferenceRecords {
     return isExempt ? Set.of() : RecordStatement.decodeTables(content.group());
   }
 
+  /** Like {@link #findTables}, for data that no record exempts. */
+  public static Set<TableName> findNamedTables(LoggedTransaction transaction) {
+    return RecordStatement.decodeTables(STATEMENT.readContent(transaction));
+  }
+
   private boolean hasExemption(long position) {
     try {
       ByteBuffer content = LogFiles.readEnvelope(exemptionFile);

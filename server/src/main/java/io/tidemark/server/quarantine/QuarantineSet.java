@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -60,11 +61,20 @@ public final class QuarantineSet {
   /** The position of the last {@link #widenMark} of each marked table. */
   private final Map<TableName, Long> widenedPositions = new HashMap<>();
 
+  /** The first cause of each mark, unless the mark came with a data directory. */
+  private final Map<TableName, Long> firstPositions = new ConcurrentHashMap<>();
+
+  private final AtomicLong unreproducedEndCount = new AtomicLong();
+
   /**
    * Replaces the state by that of a data directory, and stores later changes in {@code newStore}.
    */
   public synchronized void restoreState(Loader loader, Store newStore) throws IOException {
     QuarantineState storedState = loader.read();
+    // Equal marks are of the same data, or of a clone of a replica that had the same causes.
+    if (!Arrays.equals(storedState.toByteArray(), state.toByteArray())) {
+      discardFirstPositions();
+    }
     store = newStore;
     widenedPositions.clear();
     releaseCount.incrementAndGet();
@@ -122,6 +132,19 @@ public final class QuarantineSet {
     return releaseCount.get();
   }
 
+  /**
+   * Returns the position since which this copy has had {@code table} in quarantine and has only
+   * applied the log, or null if that is unknown.
+   */
+  public @Nullable Long findFirstPosition(TableName table) {
+    return firstPositions.get(table);
+  }
+
+  /** Counts the ends of quarantines that do not show that the log reproduces the primary. */
+  public long getUnreproducedEndCount() {
+    return unreproducedEndCount.get();
+  }
+
   /** Quarantines all rows of {@code tables}, for a cause at {@code position}. */
   public synchronized void markTables(
       Collection<TableName> tables, QuarantineReason reason, long position) {
@@ -132,6 +155,9 @@ public final class QuarantineSet {
       QuarantineMark previous = marks.get(table);
       if (previous == null || previous.keys() != null) {
         addedTables.add(table);
+      }
+      if (previous == null || firstPositions.containsKey(table)) {
+        firstPositions.merge(table, position, Math::min);
       }
       marks.merge(table, mark, QuarantineMark::merge);
     }
@@ -193,6 +219,10 @@ public final class QuarantineSet {
     updateComparedMarks(tables, comparedPosition, mark -> null);
     liftedTables.removeAll(state.marks().keySet());
     widenedPositions.keySet().removeAll(liftedTables);
+    if (!firstPositions.keySet().containsAll(liftedTables)) {
+      unreproducedEndCount.incrementAndGet();
+    }
+    firstPositions.keySet().removeAll(liftedTables);
     if (!liftedTables.isEmpty()) {
       LOGGER.info("Lifted the quarantine of {} at position {}", liftedTables, comparedPosition);
     }
@@ -210,6 +240,7 @@ public final class QuarantineSet {
    * Ends every quarantine, because an operator has made this copy the one that the others follow.
    */
   public synchronized void clearMarks() {
+    discardFirstPositions();
     releaseCount.incrementAndGet();
     storeState(QuarantineState.EMPTY);
     invalidateCachedRows();
@@ -230,6 +261,13 @@ public final class QuarantineSet {
    */
   public void addChangeListener(Runnable listener) {
     changeListeners.add(listener);
+  }
+
+  private void discardFirstPositions() {
+    firstPositions.clear();
+    if (state.mayLackChanges()) {
+      unreproducedEndCount.incrementAndGet();
+    }
   }
 
   private void rememberLiftedMark(TableName table, long comparedPosition) {

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request of the primary's node to a copy's {@link QuarantineSet}. It is sent as JSON, and its
@@ -43,13 +44,18 @@ record MarkRequest(
     MARK_UNDECIDED
   }
 
-  /** A {@link QuarantineMark} without its keys. */
+  /**
+   * A {@link QuarantineMark} without its keys.
+   *
+   * @param firstPosition see {@link QuarantineSet#findFirstPosition}
+   */
   record Mark(
       TableName table,
       Set<QuarantineReason> reasons,
       long position,
       boolean isNarrowed,
-      boolean isStrict) {
+      boolean isStrict,
+      @Nullable Long firstPosition) {
     /** See {@link QuarantineMark#isPrecautionary}. */
     static boolean isPrecautionary(Mark mark) {
       return mark.reasons().equals(Set.of(QuarantineReason.IN_PLACE_REBUILD));
@@ -89,7 +95,8 @@ record MarkRequest(
                         mark.reasons(),
                         mark.position(),
                         mark.keys() != null,
-                        mark.isStrict())));
+                        mark.isStrict(),
+                        quarantine.findFirstPosition(table))));
     boolean coversAllTables =
         marks.removeIf(mark -> mark.table().equals(QuarantineState.ALL_TABLES));
     return new Marks(marks, coversAllTables || state.cloneReason() != null);

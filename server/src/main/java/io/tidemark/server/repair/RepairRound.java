@@ -3,6 +3,7 @@ package io.tidemark.server.repair;
 import io.tidemark.mysql.compare.RowKey;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.quarantine.QuarantineEnd;
 import io.tidemark.server.quarantine.QuarantineReason;
 import java.io.IOException;
 import java.sql.DataTruncation;
@@ -216,12 +217,33 @@ record RepairRound(
     }
     long position =
         results.values().stream().mapToLong(TableRepair::getPosition).min().orElseThrow();
+    if (!isPrimary) {
+      logQuarantineEnd(nodeId, equalTables, position, isStrict);
+    }
     MarkRequest.Type type = isStrict ? MarkRequest.Type.LIFT : MarkRequest.Type.RESUME_STRICT;
     return shard
         .sendMarkRequest(nodeId, MarkRequest.of(type, equalTables, position))
         .marks()
         .stream()
         .anyMatch(mark -> equalTables.contains(mark.table()));
+  }
+
+  /** Precedes the change of the marks, so that no failover can lose the record of a lifted one. */
+  private void logQuarantineEnd(
+      String nodeId, List<TableName> tables, long position, boolean isLift)
+      throws IOException, InterruptedException {
+    List<QuarantineEnd.Table> equalTables = new ArrayList<>();
+    // Read again, because the replica can have been cloned since the round began.
+    for (MarkRequest.Mark mark : shard.readMarks(nodeId).marks()) {
+      if (tables.contains(mark.table()) && mark.firstPosition() != null) {
+        equalTables.add(new QuarantineEnd.Table(mark.table(), mark.firstPosition()));
+      }
+    }
+    if (!equalTables.isEmpty()) {
+      QuarantineEnd.Kind kind = isLift ? QuarantineEnd.Kind.LIFTED : QuarantineEnd.Kind.EQUAL;
+      QuarantineEndStore.commitRecord(
+          shard.context().consensus(), new QuarantineEnd(kind, position, equalTables));
+    }
   }
 
   private void markUndecidedReplicas(TableName table, TableRepair repair)

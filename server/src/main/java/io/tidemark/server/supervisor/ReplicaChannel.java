@@ -7,6 +7,7 @@ import io.tidemark.mysql.control.InPlaceRetry;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.control.MysqlEndpoint;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.apply.QuarantinePolicy;
 import io.tidemark.server.apply.ReplicaFeed;
 import io.tidemark.server.config.NodeConfig;
@@ -18,12 +19,14 @@ import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The feed and MySQL's replication channel from it, and their recovery. For the role thread. */
-final class ReplicaChannel {
+/** The feed and MySQL's replication channel from it, and their recovery. For one thread. */
+public final class ReplicaChannel {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaChannel.class);
 
   private final MysqlEndpoint endpoint;
@@ -41,29 +44,52 @@ final class ReplicaChannel {
       CommittedLog log,
       Watermarks watermarks,
       MeterRegistry registry) {
+    this(
+        MysqlConfigs.createNodeEndpoint(node),
+        createFeedEndpoint(node.self().ports().feed(), node.credentials().feedPassword()),
+        new DifferenceRecords(
+                new MysqlDataDirectory(node.self().dataDirectory()).getPath(), node.self().id())
+            ::findTables,
+        session,
+        log,
+        watermarks,
+        registry);
+  }
+
+  /**
+   * Creates the stopped channel of the server at {@code endpoint}.
+   *
+   * @param source a result of {@link #createFeedEndpoint}
+   * @param differenceFinder see {@link DifferenceRecords#findTables}
+   */
+  public ReplicaChannel(
+      MysqlEndpoint endpoint,
+      MysqlEndpoint source,
+      Function<LoggedTransaction, Set<TableName>> differenceFinder,
+      AdminSession session,
+      CommittedLog log,
+      Watermarks watermarks,
+      MeterRegistry registry) {
     admin = new MysqlAdmin(session);
     inPlaceRetry = new InPlaceRetry(session);
     this.log = log;
     this.watermarks = watermarks;
-    endpoint = MysqlConfigs.createNodeEndpoint(node);
-    source =
-        new MysqlEndpoint(
-            MysqlAccounts.LOOPBACK_HOST,
-            node.self().ports().feed(),
-            "tidemark_feed",
-            node.credentials().feedPassword());
-    var differences =
-        new DifferenceRecords(
-            new MysqlDataDirectory(node.self().dataDirectory()).getPath(), node.self().id());
-    policy = new QuarantinePolicy(log, watermarks, differences::findTables, registry);
+    this.endpoint = endpoint;
+    this.source = source;
+    policy = new QuarantinePolicy(log, watermarks, differenceFinder, registry);
+  }
+
+  /** Returns the address and login of a feed. */
+  public static MysqlEndpoint createFeedEndpoint(int port, String password) {
+    return new MysqlEndpoint(MysqlAccounts.LOOPBACK_HOST, port, "tidemark_feed", password);
   }
 
   /** Returns the feed, or null while the channel is stopped. */
-  @Nullable ReplicaFeed getFeed() {
+  public @Nullable ReplicaFeed getFeed() {
     return feed;
   }
 
-  void start(Runnable failureListener) throws IOException, SQLException {
+  public void start(Runnable failureListener) throws IOException, SQLException {
     feed =
         ReplicaFeed.start(
             endpoint, admin.readServerVersion(), source, log, watermarks, policy, failureListener);
@@ -71,7 +97,7 @@ final class ReplicaChannel {
   }
 
   /** Closes the feed, and escalates its last transaction if it could not process that. */
-  void closeFeed() {
+  public void closeFeed() {
     if (feed == null) {
       return;
     }
@@ -88,7 +114,7 @@ final class ReplicaChannel {
    * Restarts the channel with another form of the failed transaction, or throws if MySQL must
    * restart.
    */
-  void handleStop(ApplierMonitor.StopReason reason, Runnable failureListener)
+  public void handleStop(ApplierMonitor.StopReason reason, Runnable failureListener)
       throws IOException, SQLException, DatabaseException {
     if (tryInPlaceRetry(reason)) {
       return;
@@ -108,7 +134,7 @@ final class ReplicaChannel {
   }
 
   /** Records a crash of the server after {@link #closeFeed}, and returns how to treat it. */
-  DatabaseException.Kind recordCrash() {
+  public DatabaseException.Kind recordCrash() {
     return selectKind(policy.recordCrash());
   }
 

@@ -31,6 +31,7 @@ public final class Watermarks {
   private final List<VisibilityObserver> observers = new CopyOnWriteArrayList<>();
   private volatile Runnable decoder = () -> publishDecoded(durable.get());
   private volatile boolean isPrimary;
+  private volatile long archivedIndex = Long.MAX_VALUE;
   private long visibleEpoch;
 
   public Watermarks() {
@@ -151,6 +152,15 @@ public final class Watermarks {
   /** The position up to which retention needs {@link #synced} to advance. */
   public Watermark syncTarget() {
     return syncTarget;
+  }
+
+  /** Returns the last log entry that retention need not keep for the archive: all without one. */
+  public long getArchivedIndex() {
+    return archivedIndex;
+  }
+
+  public void setArchivedIndex(long index) {
+    archivedIndex = index;
   }
 
   /** Returns how often {@link #invalidateVisible} was called. */

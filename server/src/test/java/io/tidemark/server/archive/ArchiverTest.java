@@ -21,10 +21,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,7 +54,7 @@ class ArchiverTest {
   @Test
   void resumesAndLeavesEarlierUnitsUnchanged() throws Exception {
     shard.appendTransactions(20, 1000);
-    List<UnitMetadata> first = copyLog(shard).getUnits();
+    List<Unit> first = copyLog(shard).getUnits();
     assertThat(copyLog(shard).getUnits()).as("a run without new entries").isEqualTo(first);
     shard.startTerm();
     shard.appendTransactions(3, 1000);
@@ -62,27 +62,26 @@ class ArchiverTest {
 
     ArchiveIndex index = copyLog(shard);
 
-    assertThat(index.getUnits()).hasSize(4).startsWith(first.toArray(UnitMetadata[]::new));
-    assertThat(index.getUnits().get(3).formatFileName())
-        .isEqualTo("0000000004-000000000000002a-2-23.unit");
+    assertThat(index.getUnits()).hasSize(4).startsWith(first.toArray(Unit[]::new));
+    assertThat(index.getUnits().get(3).name())
+        .isEqualTo("0000000000000002-0000000000000026-1-22-23-000000000000002a.unit");
     assertHoldsWholeLog(index);
   }
 
   @Test
   void continuesAfterTheLastEntryThatAForkKept() throws Exception {
     shard.appendTransactions(20, 1000);
-    List<UnitMetadata> first = copyLog(shard).getUnits();
+    List<Unit> first = copyLog(shard).getUnits();
     shard.forkLog(13, TestShardLog.NODE_IDS);
 
     ArchiveIndex index = copyLog(shard);
 
     assertHoldsWholeLog(index);
     assertThat(index.getUnits()).hasSize(first.size() + 1);
-    UnitMetadata forked = index.getUnits().get(first.size());
+    UnitMetadata forked = createArchive().readMetadata(index.getUnits().get(first.size()));
     assertThat(forked.previousId()).isEqualTo(new EntryId(1, 13));
     assertThat(forked.forks()).extracting(Lineage.Fork::position).containsExactly(11L);
-    assertThat(forked.formatFileName())
-        .contains(Long.toHexString(forked.forks().get(0).historyId()));
+    assertThat(forked.name()).contains(Long.toHexString(forked.forks().get(0).historyId()));
   }
 
   @Test
@@ -97,14 +96,10 @@ class ArchiverTest {
 
     ArchiveIndex index = copyLog(shard);
 
-    UnitMetadata gap = index.getUnits().get(1);
+    Unit gap = index.getUnits().get(1);
     assertThat(gap.previousId()).isEqualTo(new EntryId(1, 2));
-    List<UnitMetadata.FileEntry> files = Objects.requireNonNull(gap.checkpoint()).files();
-    try (InputStream content = UnitReader.openContent(getArchive(), gap)) {
-      assertThat(content.readNBytes((int) files.get(0).sizeBytes())).isEqualTo(prepare);
-      assertThat(content.readAllBytes())
-          .isEqualTo(shard.getNode("a").readFile(files.get(1).name()));
-    }
+    assertThat(createArchive().readHead().gapPosition()).isEqualTo(gap.position());
+    assertHasPrepare(index, gap, prepare);
     assertThat(index.getLastId()).isEqualTo(shard.getLastId());
   }
 
@@ -115,23 +110,78 @@ class ArchiverTest {
     shard.getNode("c").isReachable = false;
 
     assertThatThrownBy(() -> copyLog(shard)).hasMessageContainingAll("through 7", "no leader");
-    assertHoldsWholeLog(ArchiveIndex.load(getArchive(), 0));
+    assertHoldsWholeLog(createArchive().loadIndex());
   }
 
   @Test
   void refusesAnotherLogShardOrAnIncompleteDirectory() throws Exception {
     shard.appendTransactions(20, 1000);
-    List<UnitMetadata> units = copyLog(shard).getUnits();
+    List<Unit> units = copyLog(shard).getUnits();
     var genesis = new Genesis(43, GtidSet.EMPTY, false, Catalog.EMPTY);
     try (var other = new TestShardLog(directory.resolve("other"), genesis)) {
       other.appendTransactions(30, 1000);
       assertThatThrownBy(() -> copyLog(other)).hasMessageContaining("use a new directory");
     }
-    assertThatThrownBy(() -> ArchiveWriter.open(getArchive(), 1, UNIT_BYTES))
+    assertThatThrownBy(() -> openWriter(LogArchive.ofDirectory(getArchive(), 1, directory)))
         .hasMessageContaining("belongs to shard 0");
-    assertThat(ArchiveIndex.load(getArchive(), 0).getUnits()).isEqualTo(units);
-    Files.delete(getArchive().resolve(units.get(1).formatFileName()));
-    assertThatThrownBy(() -> copyLog(shard)).hasMessageContaining("a unit is missing");
+    assertThat(createArchive().loadIndex().getUnits()).isEqualTo(units);
+    Files.delete(getArchive().resolve(units.get(1).name()));
+    LogArchive archive = createArchive();
+    assertThatThrownBy(() -> archive.checkComplete(archive.readHead(), archive.loadIndex()))
+        .hasMessageContaining("a unit is missing");
+  }
+
+  @Test
+  void detectsAndCopiesAgainALostOrDamagedEnd() throws Exception {
+    shard.appendTransactions(30, 1000);
+    List<Unit> units = copyLog(shard).getUnits();
+    Files.delete(getArchive().resolve(units.get(units.size() - 1).name()));
+    LogArchive archive = createArchive();
+    assertThatThrownBy(() -> archive.checkComplete(archive.readHead(), archive.loadIndex()))
+        .hasMessageContaining("a unit is missing");
+    Files.writeString(getArchive().resolve(units.get(1).name()), "damaged");
+
+    assertHoldsWholeLog(copyLog(shard));
+  }
+
+  @Test
+  void writesCheckpointsWithTheirPreparedTransactionsAndPositions() throws Exception {
+    byte[] prepare = shard.appendPrepare(5000);
+    shard.appendTransactions(100, 1000);
+    copyLog(shard);
+    shard.appendTransactions(200, 1000);
+
+    ArchiveIndex index = copyLog(shard);
+
+    assertThat(index.listCheckpoints()).hasSizeGreaterThan(2).noneMatch(Unit::isGap);
+    for (Unit checkpoint : index.listCheckpoints()) {
+      assertHasPrepare(index, checkpoint, prepare);
+    }
+    // The log has one entry for its term, one for its genesis, and one for each transaction.
+    assertThat(index.getUnits()).allMatch(unit -> unit.position() == unit.lastId().index() - 2);
+    assertThat(ArchivedLog.findStart(createArchive(), index, 290))
+        .as("precedes the prepare")
+        .isNull();
+  }
+
+  @Test
+  void ignoresWhatADeposedWriterAddsBeforeAndAfterAFork() throws Exception {
+    shard.appendTransactions(5, 1000);
+    copyLog(shard);
+    try (ArchiveWriter deposed = openWriter(createArchive())) {
+      shard.appendTransactions(7, 500);
+      shard.catchUpNodes();
+      deposed.appendEntries(shard.fetchEntries("a", deposed.createRequest(FetchRequest.MAX_BYTES)));
+      shard.forkLog(10, TestShardLog.NODE_IDS);
+      shard.appendTransactions(2, 1000);
+      copyLog(shard);
+
+      deposed.writeHead(0);
+    }
+
+    assertHoldsWholeLog(createArchive().loadIndex());
+    shard.appendTransactions(20, 1000);
+    assertHoldsWholeLog(copyLog(shard));
   }
 
   /** Commits, lag, retention, forks and lost responses happen between any two requests. */
@@ -152,7 +202,7 @@ class ArchiverTest {
           successCount++;
         }
       } catch (RetryableException e) {
-        ArchiveIndex.load(getArchive(), 0);
+        createArchive().loadIndex();
       }
     }
     assertThat(successCount).isGreaterThan(15);
@@ -232,10 +282,10 @@ class ArchiverTest {
     List<ArchiveIndex.Span> spans = index.getSpans();
     int firstIndex = 0;
     for (int spanIndex = 0; spanIndex < spans.size(); spanIndex++) {
-      firstIndex = spans.get(spanIndex).unit().checkpoint() == null ? firstIndex : spanIndex;
+      firstIndex = spans.get(spanIndex).unit().isGap() ? spanIndex : firstIndex;
     }
-    UnitMetadata first = spans.get(firstIndex).unit();
-    int startIndex = first.checkpoint() == null ? 0 : (int) first.lastId().index();
+    Unit first = spans.get(firstIndex).unit();
+    int startIndex = first.isGap() ? (int) first.lastId().index() : 0;
     assertEqualEntries(
         readEntries(spans.subList(firstIndex, spans.size())),
         shard.entries.subList(startIndex, (int) index.getLastId().index()));
@@ -259,7 +309,7 @@ class ArchiverTest {
   private List<StoredEntry> readEntries(List<ArchiveIndex.Span> spans) throws IOException {
     List<StoredEntry> entries = new ArrayList<>();
     for (ArchiveIndex.Span span : spans) {
-      UnitReader.readEntries(getArchive(), span.unit(), entries::add);
+      entries.addAll(createArchive().readEntries(span.unit()));
       entries.removeIf(entry -> entry.index() > span.lastIndex());
     }
     return entries;
@@ -269,10 +319,28 @@ class ArchiverTest {
     if (transport instanceof TestShardLog log) {
       log.catchUpNodes();
     }
-    try (ArchiveWriter writer = ArchiveWriter.open(getArchive(), 0, UNIT_BYTES)) {
+    try (ArchiveWriter writer = openWriter(createArchive())) {
       new Archiver(TestShardLog.createFetcher(transport, () -> {}), writer).copyCommittedLog();
+      writer.writeHead(0);
     }
-    return ArchiveIndex.load(getArchive(), 0);
+    return createArchive().loadIndex();
+  }
+
+  private void assertHasPrepare(ArchiveIndex index, Unit checkpoint, byte[] prepare)
+      throws IOException {
+    try (ArchivedLog log = ArchivedLog.open(createArchive(), index, checkpoint);
+        InputStream events = log.getLog().listPreparedTransactions().get(0).openStream()) {
+      assertThat(events.readAllBytes()).isEqualTo(prepare);
+      assertThat(log.getLog().getLastPosition()).isEqualTo(checkpoint.position());
+    }
+  }
+
+  private static ArchiveWriter openWriter(LogArchive archive) throws IOException {
+    return ArchiveWriter.open(archive, UNIT_BYTES, InstantSource.system(), unit -> {});
+  }
+
+  private LogArchive createArchive() {
+    return LogArchive.ofDirectory(getArchive(), 0, directory);
   }
 
   private Path getArchive() {

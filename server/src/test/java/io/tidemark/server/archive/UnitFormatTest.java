@@ -20,41 +20,47 @@ import org.junit.jupiter.api.io.TempDir;
 class UnitFormatTest {
   private static final Path GOLDEN_ARCHIVE = Path.of("src/test/resources/archive-v1");
 
+  @TempDir private Path directory;
+
   @Test
   void readsTheGoldenArchive() throws IOException {
-    ArchiveIndex index = ArchiveIndex.load(GOLDEN_ARCHIVE, 0);
+    LogArchive archive = LogArchive.ofDirectory(GOLDEN_ARCHIVE, 0, directory);
+    ArchiveIndex index = archive.loadIndex();
 
     assertThat(index.getSpans())
-        .extracting(span -> span.unit().formatFileName() + " " + span.lastIndex())
+        .extracting(span -> span.unit().name() + " " + span.lastIndex())
         .containsExactly(
             "0000000001-000000000000002a-1-1.unit 4",
             "0000000002-800000000000002a-100002-5.unit 6",
             "0000000003-800000000000002a-100002-348.unit 348",
             "0000000004-800000000000002a-100002-349.unit 357");
     List<StoredEntry> entries = new ArrayList<>();
-    for (UnitMetadata unit : index.getUnits()) {
-      UnitReader.readEntries(GOLDEN_ARCHIVE, unit, entries::add);
+    for (Unit unit : index.getUnits()) {
+      entries.addAll(archive.readEntries(unit));
     }
     assertThat(entries).hasSize(17);
     assertThat(entries.get(2).payload())
         .endsWith(TestTransactions.createTransaction(1, 40).bytes());
-    assertThat(index.getUnits().get(1).forks())
+    assertThat(archive.readMetadata(index.getUnits().get(1)).forks())
         .extracting(Lineage.Fork::position)
         .containsExactly(2L);
-    assertThat(Objects.requireNonNull(index.getUnits().get(2).checkpoint()).files()).hasSize(2);
+    assertThat(
+            Objects.requireNonNull(archive.readMetadata(index.getUnits().get(2)).checkpoint())
+                .files())
+        .hasSize(2);
   }
 
   @Test
-  void findsEveryChangedByteAndEveryTruncation(@TempDir Path directory) throws IOException {
-    String name = ArchiveIndex.load(GOLDEN_ARCHIVE, 0).getUnits().get(0).formatFileName();
+  void findsEveryChangedByteAndEveryTruncation() throws IOException {
+    Unit unit = LogArchive.ofDirectory(GOLDEN_ARCHIVE, 0, directory).loadIndex().getUnits().get(0);
+    String name = unit.name();
     byte[] bytes = Files.readAllBytes(GOLDEN_ARCHIVE.resolve(name));
     for (int offset = 0; offset < bytes.length; offset++) {
       byte[] changed = bytes.clone();
       changed[offset] ^= 4;
       for (byte[] damaged : List.of(changed, Arrays.copyOf(bytes, offset))) {
-        Path file = Files.write(directory.resolve(name), damaged);
-        assertThatThrownBy(
-                () -> UnitReader.readEntries(directory, UnitReader.readMetadata(file), entry -> {}))
+        Files.write(directory.resolve(name), damaged);
+        assertThatThrownBy(() -> LogArchive.ofDirectory(directory, 0, directory).readEntries(unit))
             .hasMessageContaining(name + " is damaged");
       }
     }

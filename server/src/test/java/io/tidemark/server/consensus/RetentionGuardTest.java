@@ -66,6 +66,16 @@ class RetentionGuardTest {
     assertThat(applyRetention(4, 10)).isGreaterThan(10);
   }
 
+  @Test
+  void keepsWhatTheArchiveLacksUpToTwiceTheLimit() throws IOException {
+    log.persistentLog.setArchivedIndex(0);
+    long boundedPosition = applyRetention(LAST_POSITION, LAST_POSITION);
+    assertThat(boundedPosition).isPositive();
+
+    log.persistentLog.setArchivedIndex(Long.MAX_VALUE);
+    assertThat(applyRetention(LAST_POSITION, LAST_POSITION)).isGreaterThan(boundedPosition);
+  }
+
   /** Returns the last deleted position. */
   private long applyRetention(long syncedPosition, long visiblePosition) throws IOException {
     guard.storeSyncedPosition(syncedPosition);

@@ -195,6 +195,7 @@ final class RaftSupervisor {
 
   private void maintainCheckpoints() throws IOException {
     Watermarks watermarks = context.watermarks();
+    log.setArchivedIndex(watermarks.getArchivedIndex());
     log.maintainCheckpoints(
         watermarks.synced().get(),
         retentionGuard.getMaxDeletablePosition(log, watermarks.visible().get()));
