@@ -27,6 +27,7 @@ final class RecordRing {
   private final AtomicReferenceArray<@Nullable Segment> segments;
   private final long firstAddress;
   private long nextAddress;
+  private long firstValidAddress;
   private volatile long sizeBytes;
 
   /**
@@ -80,11 +81,23 @@ final class RecordRing {
     return address;
   }
 
+  /** Returns an address above those of all records so far, and at most that of the next one. */
+  long getEndAddress() {
+    return nextAddress;
+  }
+
+  /** Drops the records before {@code address}. Call it under the cache's write lock. */
+  void dropRecords(long address) {
+    firstValidAddress = address;
+  }
+
   /** Returns the array that holds {@code address}, or null if it has been dropped. */
   byte @Nullable [] findSegment(long address) {
     long number = address >>> segmentShift;
     Segment segment = segments.get(getSlot(number));
-    return segment != null && segment.number() == number ? segment.bytes() : null;
+    return segment != null && segment.number() == number && address >= firstValidAddress
+        ? segment.bytes()
+        : null;
   }
 
   /** Returns the offset of {@code address} in its segment. */

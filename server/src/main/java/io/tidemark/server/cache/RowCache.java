@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * same state, so readers need not wait for it.
  */
 public final class RowCache implements VisibilityObserver {
+  /** A row is served for at most this many intervals between calls of {@link #advanceAge}. */
+  public static final int AGE_STEP_COUNT = 16;
+
   /** Bounds the query results that wait for admission. */
   private static final int MAX_RESULT_COUNT = 256;
 
@@ -53,6 +56,7 @@ public final class RowCache implements VisibilityObserver {
   // Written by any thread.
   private final AtomicInteger pendingUpdateCount = new AtomicInteger();
   private final BlockingQueue<FillResult> results = new ArrayBlockingQueue<>(MAX_RESULT_COUNT);
+  private final AtomicInteger pendingAgeStepCount = new AtomicInteger();
   private final AtomicLong resultBytes = new AtomicLong();
   private final AtomicLong releasedPosition = new AtomicLong();
   private final AtomicLong serverEpoch = new AtomicLong();
@@ -234,6 +238,15 @@ public final class RowCache implements VisibilityObserver {
     return fill.serverEpoch == serverEpoch.get();
   }
 
+  /**
+   * Makes every row one step older. That bounds how long one differs from MySQL after a change
+   * without a row event. The steps spread the misses of rows that are only read.
+   */
+  public void advanceAge() {
+    pendingAgeStepCount.incrementAndGet();
+    scheduleUpdate();
+  }
+
   /** Runs {@code listener}, which must not block, after the cache's position has changed. */
   public void addListener(Runnable listener) {
     listeners.add(listener);
@@ -338,6 +351,14 @@ public final class RowCache implements VisibilityObserver {
       TaskGuard.forEachGuarded(listeners, Runnable::run);
     }
     admitResults();
+    for (int count = pendingAgeStepCount.getAndSet(0); count > 0; count--) {
+      long stamp = positionLock.writeLock();
+      try {
+        contents.store.advanceAge(position);
+      } finally {
+        positionLock.unlockWrite(stamp);
+      }
+    }
   }
 
   /** A result waits until the cache has seen every change that its query could have seen. */

@@ -12,8 +12,10 @@ import io.tidemark.server.cache.CacheLookup.Probe;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,10 @@ final class RowStore {
 
   private static final int REPLAY_SHARE_DIVISOR = 8;
 
+  /** The ends of both rings and of the log at one time. */
+  private record AgeMark(long liveAddress, long replayAddress, long position) {}
+
+  private final Queue<AgeMark> ageMarks = new ArrayDeque<>();
   private final Map<TableName, CachedTable> tables = new ConcurrentHashMap<>();
   private final int bucketCount;
   private final AtomicLongArray index;
@@ -67,6 +73,9 @@ final class RowStore {
   private final LastChangeIndex lastChanges;
   private final DependencyVersions versions;
   private long nextId;
+
+  /** The last changes up to this position are too old to be served. */
+  private long expiredPosition = -1;
 
   RowStore(long capacityBytes) {
     bucketCount = (int) Math.min(MAX_BUCKET_COUNT, 1 + capacityBytes / CAPACITY_BYTES_PER_BUCKET);
@@ -110,7 +119,9 @@ final class RowStore {
   private void findLastChange(CachedTable table, Probe probe) {
     long sequence = lastChanges.findLastChange(probe.hash);
     // An earlier entry is that of another definition, and effects after it can be unrecorded.
-    boolean isRecorded = Sequence.getPosition(sequence) > Sequence.getPosition(table.startSequence);
+    boolean isRecorded =
+        Sequence.getPosition(sequence)
+            > Math.max(expiredPosition, Sequence.getPosition(table.startSequence));
     probe.segment = null;
     probe.rowLength = 0;
     probe.sequence = isRecorded ? sequence : LastChangeIndex.NO_SEQUENCE;
@@ -227,6 +238,17 @@ final class RowStore {
     int slot = selectSlot(id, probe);
     if (findMatchingSegment(index.get(slot), id, probe) != null) {
       index.set(slot, 0);
+    }
+  }
+
+  /** Ends what was stored {@link RowCache#AGE_STEP_COUNT} calls ago, counting this one. */
+  void advanceAge(long position) {
+    ageMarks.add(new AgeMark(liveRecords.getEndAddress(), replayRecords.getEndAddress(), position));
+    if (ageMarks.size() == RowCache.AGE_STEP_COUNT) {
+      AgeMark oldest = ageMarks.remove();
+      liveRecords.dropRecords(oldest.liveAddress());
+      replayRecords.dropRecords(oldest.replayAddress());
+      expiredPosition = oldest.position();
     }
   }
 

@@ -104,6 +104,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
         copy.log().createLookup(RowCache.countIndexedChanges(settings.cacheBytes())),
         replayExecutor,
         replayThreadCount);
+    reader.scheduleExpiry(executor);
     reads =
         new GatedReads(
             copy.nodeId(), reader, executor, new FairLimit(settings.maxWaitingBytes()), memory);

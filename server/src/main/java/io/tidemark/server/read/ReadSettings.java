@@ -7,6 +7,12 @@ import java.time.Duration;
 /** The limits of the read path. Immutable. */
 public record ReadSettings(
     @Setting(defaultValue = "heap / 8", description = "The row cache") long cacheBytes,
+    @Setting(
+            defaultValue = "1h",
+            min = "1s",
+            max = "30d",
+            description = "How long the row cache serves a row after its last change or query")
+        Duration maxCacheAge,
     @Setting(defaultValue = "10000", description = "Keys in one read") int maxKeysPerRead,
     @Setting(defaultValue = "16MiB", description = "The largest result of more than one row")
         long maxResultBytes,

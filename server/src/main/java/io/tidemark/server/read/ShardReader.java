@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -104,6 +105,12 @@ public final class ShardReader {
   public void forwardReplays(NodeReader node) {
     replays =
         new ReplayScheduler(new ForwardingReplayLoader(cache, node), settings.queryConcurrency());
+  }
+
+  /** Enforces {@code max_cache_age} until {@code timer} is shut down. */
+  public void scheduleExpiry(ScheduledExecutorService timer) {
+    long intervalNs = settings.maxCacheAge().dividedBy(RowCache.AGE_STEP_COUNT).toNanos();
+    timer.scheduleWithFixedDelay(cache::advanceAge, intervalNs, intervalNs, TimeUnit.NANOSECONDS);
   }
 
   /** Throws {@code UNAVAILABLE} unless the copy serves reads. */

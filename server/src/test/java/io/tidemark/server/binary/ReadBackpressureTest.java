@@ -28,7 +28,18 @@ class ReadBackpressureTest {
   /** One query at a time, and on a primary one key per second. */
   private final TestShard shard =
       new TestShard(
-          new ReadSettings(1 << 24, 100, 1 << 20, 1 << 26, TIMEOUT, 1, 1 << 16, TIMEOUT, 1, 1),
+          new ReadSettings(
+              1 << 24,
+              Duration.ofHours(1),
+              100,
+              1 << 20,
+              1 << 26,
+              TIMEOUT,
+              1,
+              1 << 16,
+              TIMEOUT,
+              1,
+              1),
           TestShard.POLICY);
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class EvictionTest {
   private static final int CAPACITY_BYTES = 1 << 18;
+  private static final int LIVE_ROW_COUNT = 500;
 
   private final Map<Long, DecodedTransaction> transactions = new HashMap<>();
   private final RowCache cache = new RowCache(CAPACITY_BYTES, transactions::get);
@@ -32,16 +33,13 @@ class EvictionTest {
 
   @Test
   void replayEvictsNoLiveRow() {
-    long[] liveIds = LongStream.range(0, 500).toArray();
+    long[] liveIds = LongStream.range(0, LIVE_ROW_COUNT).toArray();
     for (long id : liveIds) {
       commitRows(Row.of(SCHEMA, id, "live"));
     }
 
     for (long id = 0; id < 100_000; id++) {
-      Row[] rows = {Row.of(SCHEMA, id, id < liveIds.length ? "live" : "replayed")};
-      cache.completeFill(
-          cache.beginFill(TABLE, createKeys(id), /* isLive= */ false),
-          new RowSet(SCHEMA, POLICY, rows, cache.getPosition()));
+      loadRow(id, /* isLive= */ false);
     }
 
     assertThat(cache.findRows(TABLE, createKeys(liveIds), 0)).isNotNull();
@@ -90,6 +88,32 @@ class EvictionTest {
 
     assertThat(restoreRow(1)).isNull();
     assertThat(isUnchanged(1, position, 0)).isFalse();
+  }
+
+  @Test
+  void rowExpiresUnlessItIsWrittenOrLoadedAgain() {
+    long position = commitRows(Row.of(SCHEMA, 1, "old"), Row.of(SCHEMA, 2, "old"));
+    loadRow(3, /* isLive= */ true);
+    loadRow(4, /* isLive= */ false);
+    for (int step = 1; step < RowCache.AGE_STEP_COUNT; step++) {
+      cache.advanceAge();
+    }
+    assertThat(cache.findRows(TABLE, createKeys(1, 2, 3, 4), 0)).isNotNull();
+    commitRows(Row.of(SCHEMA, 2, "new"));
+
+    cache.advanceAge();
+
+    assertThat(LongStream.of(1, 3, 4).mapToObj(this::restoreRow)).containsOnlyNulls();
+    assertThat(isUnchanged(1, position, 0)).isFalse();
+    loadRow(3, /* isLive= */ true);
+    assertThat(cache.findRows(TABLE, createKeys(2, 3), 0)).isNotNull();
+  }
+
+  private void loadRow(long id, boolean isLive) {
+    Row[] rows = {Row.of(SCHEMA, id, id < LIVE_ROW_COUNT ? "live" : "replayed")};
+    cache.completeFill(
+        cache.beginFill(TABLE, createKeys(id), isLive),
+        new RowSet(SCHEMA, POLICY, rows, cache.getPosition()));
   }
 
   private RowSet restoreRow(long id) {

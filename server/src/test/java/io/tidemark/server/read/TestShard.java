@@ -87,6 +87,7 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
   public static ReadSettings createSettings(long cacheBytes, long maxWaitingBytes, int maxKeys) {
     return new ReadSettings(
         cacheBytes,
+        Duration.ofHours(1),
         maxKeys,
         1 << 20,
         maxWaitingBytes,
