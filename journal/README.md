@@ -24,6 +24,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [The client's Netty and Jackson](decisions/client-dependencies.md)
 - [Compact frames](decisions/compact-frames.md)
 - [Choosing a replica, and hedged reads](decisions/client-routing.md)
+- [Gateway pools](decisions/gateway-pools.md)
 - [Routing by measured delay](decisions/routing-by-delay.md)
 - [Commit stalls](decisions/commit-stalls.md)
 - [Comparing and repairing copies](decisions/compare-and-repair.md)

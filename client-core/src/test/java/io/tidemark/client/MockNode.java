@@ -46,11 +46,13 @@ final class MockNode implements AutoCloseable {
   final AtomicInteger readCount = new AtomicInteger();
   final AtomicInteger sentEventCount = new AtomicInteger();
   final AtomicInteger subscriptionCount = new AtomicInteger();
+  final AtomicInteger connectionCount = new AtomicInteger();
   final AtomicInteger pingCount = new AtomicInteger();
   volatile NodeRole role;
   volatile long historyId = 1;
   volatile long logPosition;
   volatile boolean frozen;
+  volatile String apiKey = API_KEY;
   volatile boolean endsSubscriptions;
   volatile boolean mysqlPaused;
   volatile ErrorCode readError;
@@ -98,6 +100,7 @@ final class MockNode implements AutoCloseable {
   private void acceptConnection() {
     try (Socket socket = listener.accept()) {
       startThread(this::acceptConnection);
+      connectionCount.incrementAndGet();
       socket.setSoTimeout(5);
       socket.setTcpNoDelay(true);
       Session session = new Session(socket);
@@ -171,7 +174,7 @@ final class MockNode implements AutoCloseable {
     }
 
     private void handleMessage(Message message) {
-      if (message instanceof Message.Hello hello && !hello.apiKey().equals(API_KEY)) {
+      if (message instanceof Message.Hello hello && !hello.apiKey().equals(apiKey)) {
         sendMessage(new Message.Failure(0, ErrorCode.UNAUTHENTICATED, "unknown API key"));
       } else if (message instanceof Message.Hello) {
         reportedRole = role;

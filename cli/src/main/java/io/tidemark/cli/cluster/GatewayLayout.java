@@ -65,6 +65,6 @@ final class GatewayLayout {
   }
 
   private static String getZoneKey(Machine machine) {
-    return Objects.requireNonNullElse(machine.zone(), "");
+    return Objects.requireNonNullElse(machine.zone(), "").toLowerCase(Locale.ROOT);
   }
 }

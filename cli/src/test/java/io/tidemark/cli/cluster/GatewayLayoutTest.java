@@ -33,6 +33,14 @@ class GatewayLayoutTest {
   }
 
   @Test
+  void ignoresTheCaseOfZones() {
+    List<Machine> machines = List.of(Machine.parse("g1@a"), Machine.parse("g2@A"));
+    assertThat(GatewayLayout.assignShards(machines, 2, 2))
+        .extracting(GatewayLayout.Assignment::shards)
+        .containsExactly("0", "1");
+  }
+
+  @Test
   void refusesEmptyPoolsAndRepeatedHosts() {
     assertThatThrownBy(() -> GatewayLayout.assignShards(createMachines(8), 48, 3))
         .hasMessageContaining("--shard-sets must be from 1 to 2");

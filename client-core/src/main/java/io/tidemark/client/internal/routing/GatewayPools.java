@@ -31,7 +31,10 @@ public final class GatewayPools {
     /** From its configuration. The nodes serve while no gateway does. */
     LISTED_WITH_FALLBACK(true),
 
-    /** From the topology. The nodes serve while no gateway does or accepts the client. */
+    /**
+     * From the topology. The nodes serve while no gateway does or accepts the client, and what
+     * exceeds a gateway's limits.
+     */
     DISCOVERED(true),
 
     /** Not yet. Events and reads wait, so that a new client does not connect to every node. */
@@ -86,7 +89,8 @@ public final class GatewayPools {
         if (router == null || routersByPool.containsValue(router)) {
           router = routerFactory.get();
         }
-        router.setFailsOnRejection(pool.mode() != Mode.DISCOVERED);
+        router.nodes.setNodeFallback(
+            pool.mode() == Mode.DISCOVERED ? number -> routes.get(number).nodeRouter : null);
         router.setServers(pool.gateways(), zone);
         routersByPool.put(pool, router);
       }

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ final class NodeSet {
   private long firstConnectWaitStartNs;
   private long nextReplacementNs;
   private boolean isLocalReplicaFirst;
+  private @Nullable IntFunction<Router> nodeRouters;
 
   NodeSet(Connector connector, TickClock clock, Runnable onStateChange) {
     this.connector = connector;
@@ -94,6 +96,30 @@ final class NodeSet {
           TidemarkException.of(ErrorCode.UNAVAILABLE, "the server has left the topology"));
     }
     onStateChange.run();
+  }
+
+  /**
+   * Sets each shard's router of nodes, which decides on what these gateways reject or find too
+   * large, or null if that fails.
+   */
+  void setNodeFallback(@Nullable IntFunction<Router> routers) {
+    nodeRouters = routers;
+  }
+
+  boolean hasNodeFallback() {
+    return nodeRouters != null;
+  }
+
+  /** Returns whether the nodes may serve what has failed here with {@code error}. */
+  boolean exceedsGatewayLimit(TidemarkException error) {
+    return hasNodeFallback() && error.getCode() == ErrorCode.REQUEST_TOO_LARGE;
+  }
+
+  /** Returns the connected router of the nodes of {@code shard}; see {@link #hasNodeFallback}. */
+  Router connectNodeRouter(int shard) {
+    Router router = Objects.requireNonNull(nodeRouters).apply(shard);
+    router.connectOnce();
+    return router;
   }
 
   void setLocalReplicaFirst(boolean value) {

@@ -235,7 +235,9 @@ final class RequestDispatcher {
     @Override
     public void onFailure(Connection connection, TidemarkException error) {
       inFlightMask &= ~(1 << connection.getNode());
-      if (!error.isRetryable()) {
+      if (nodes.exceedsGatewayLimit(error)) {
+        transferTo(nodes.connectNodeRouter(shard).dispatcher);
+      } else if (!error.isRetryable()) {
         fail(error);
       } else if (pendingFuture != null) {
         retryState = lastError == null ? new RetryState() : retryState;

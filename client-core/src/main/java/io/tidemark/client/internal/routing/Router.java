@@ -33,7 +33,6 @@ public final class Router {
   final List<ShardStream> streams = new ArrayList<>();
   private @Nullable PrimaryListener primaryListener;
   private @Nullable ShardRoute route;
-  private boolean failsOnRejection = true;
   private boolean started;
   private boolean closed;
 
@@ -74,11 +73,6 @@ public final class Router {
 
   void setRoute(ShardRoute shardRoute) {
     route = shardRoute;
-  }
-
-  /** Sets whether requests and streams fail when all servers reject this client. */
-  void setFailsOnRejection(boolean value) {
-    failsOnRejection = value;
   }
 
   boolean hasActiveServer() {
@@ -156,7 +150,7 @@ public final class Router {
     }
     nodes.onTick(activeMask, !streams.isEmpty(), dispatcher.getOldestCallAgeNs());
     TidemarkException rejection = nodes.findRejection();
-    if (rejection != null && failsOnRejection) {
+    if (rejection != null && !nodes.hasNodeFallback()) {
       failAll(rejection);
     }
   }

@@ -114,11 +114,15 @@ final class ShardRoute {
   private void checkPool(Router gateways) {
     boolean isServed = streams.isEmpty();
     boolean isRefused = false;
+    boolean needsNodes = false;
     for (ShardStream stream : streams) {
+      needsNodes |= stream.needsNodes();
       isServed |= stream.isServed();
       isRefused |= stream.isRefused();
     }
-    if (isServed && gateways.hasActiveServer()) {
+    if (needsNodes) {
+      fallBack();
+    } else if (isServed && gateways.hasActiveServer()) {
       hasPoolServed = true;
       failureStartNs = NO_FAILURE;
     } else if (isRefused || !gateways.nodes.getSelector().hasReplica(0)) {

@@ -58,6 +58,7 @@ final class ShardStream {
 
   private boolean isConfirmed;
   private boolean isRefused;
+  private boolean needsNodes;
   private boolean hasFailed;
   private boolean isInSnapshot;
   private int expiredMask;
@@ -107,6 +108,11 @@ final class ShardStream {
     return isRefused;
   }
 
+  /** Returns whether the next event exceeds the limits of a registered gateway. */
+  boolean needsNodes() {
+    return needsNodes;
+  }
+
   /** Returns whether the current node has accepted the stream. */
   boolean isServed() {
     return firstSource != null && isConfirmed;
@@ -123,6 +129,7 @@ final class ShardStream {
   void moveTo(NodeSet newNodes) {
     cancelSubscriptions();
     nodes = newNodes;
+    needsNodes = false;
     isRefused = false;
     retryState = new RetryState();
     expiredMask = 0;
@@ -171,6 +178,11 @@ final class ShardStream {
       return;
     }
     firstSource = null;
+    if (nodes.exceedsGatewayLimit(error)) {
+      needsNodes = true;
+      nextActionNs = clock.getTimeNs() + FAILURE_RETENTION_NS;
+      return;
+    }
     boolean isFinal = !error.isRetryable();
     if (error.getCode() == ErrorCode.POSITION_EXPIRED) {
       // Copies retain different amounts of log.

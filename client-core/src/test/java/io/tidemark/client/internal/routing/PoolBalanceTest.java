@@ -34,6 +34,9 @@ class PoolBalanceTest {
   private long nowNs = SECONDS.toNanos(10);
   private int connectCount;
 
+  /** Whether consumers have so many events that only their active gateway sends them. */
+  private boolean isBusy;
+
   /** The part of a {@link NodeSet} that does no I/O. A probe takes one tick. */
   private final class Client implements ProbeTransport {
     final ServerPool pool = new ServerPool(random);
@@ -57,6 +60,7 @@ class PoolBalanceTest {
       dueResponses.forEach(Runnable::run);
       health.recordBytes(selector.getActiveNode());
       health.recordToken(Token.endOf(1, 0, nowNs / TICK_NS));
+      health.setSecondNodeIdle(isBusy);
       health.onTick(true, 0);
       int node =
           rotation.selectNode(selector.getUsableMask() & ~selector.getNodesInUseMask(), nowNs);
@@ -142,6 +146,15 @@ class PoolBalanceTest {
     assertEvenLoad();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void busyConsumersSpreadTheirOneStream(long seed) {
+    isBusy = true;
+    startFleet(seed, POOL_SIZE);
+    run(45);
+    assertLoad(CLIENT_COUNT, 6, 10);
+  }
+
   private void startFleet(long seed, int localCount) {
     random = new Random(seed);
     addGateways("a", localCount);
@@ -169,7 +182,10 @@ class PoolBalanceTest {
       if (nowNs % (10 * TICK_NS) == 0) {
         clientCounts.clear();
         for (Client client : clients) {
-          listNodes(client.selector.getNodesInUseMask())
+          listNodes(
+                  isBusy
+                      ? 1 << client.selector.getActiveNode()
+                      : client.selector.getNodesInUseMask())
               .forEach(
                   node -> clientCounts.merge(client.pool.getMember(node).server, 1, Integer::sum));
         }
@@ -178,14 +194,18 @@ class PoolBalanceTest {
   }
 
   private void assertEvenLoad() {
+    assertLoad(2 * CLIENT_COUNT, 13, 20);
+  }
+
+  private void assertLoad(int streamCount, int minCount, int maxCount) {
     IntSummaryStatistics counts =
         gateways.stream()
             .filter(gateway -> "a".equals(gateway.zone()))
             .mapToInt(gateway -> clientCounts.getOrDefault(gateway, 0))
             .summaryStatistics();
-    assertThat(counts.getSum()).as("streams within the zone").isEqualTo(2 * CLIENT_COUNT);
-    assertThat(counts.getMin()).as("%s", counts).isGreaterThanOrEqualTo(13);
-    assertThat(counts.getMax()).as("%s", counts).isLessThanOrEqualTo(20);
+    assertThat(counts.getSum()).as("streams within the zone").isEqualTo(streamCount);
+    assertThat(counts.getMin()).as("%s", counts).isGreaterThanOrEqualTo(minCount);
+    assertThat(counts.getMax()).as("%s", counts).isLessThanOrEqualTo(maxCount);
   }
 
   private static IntStream listNodes(int nodeMask) {
