@@ -13,6 +13,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.wire.ReadRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * reports that sooner, and accepts whatever it cannot decide. Thread-safe.
  */
 final class SelectionCheck {
+  /** The limit on each step while no shard has answered, when no stream could start either. */
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(10);
+
   private final TidemarkClient client;
   private final Map<Integer, StartPosition> starts;
 
@@ -50,26 +54,41 @@ final class SelectionCheck {
         .thenCompose(this::checkTable);
   }
 
-  /** Completes at the first shard that accepts, so that a stalled one delays nothing. */
+  /**
+   * Completes at the first shard that accepts. Once one has refused or lacks the table, a stalled
+   * one delays the result only briefly.
+   */
   private CompletableFuture<Void> checkTable(TableSelection table) {
     var result = new CompletableFuture<Void>();
     var remainingCount = new AtomicInteger(starts.size());
     var refusal = new AtomicReference<@Nullable TidemarkException>();
+    Runnable finish =
+        () -> {
+          TidemarkException reason = refusal.get();
+          if (reason == null) {
+            result.complete(null);
+          } else {
+            result.completeExceptionally(reason);
+          }
+        };
     starts.forEach(
         (shard, start) ->
             checkShard(table, shard, start)
                 .whenComplete(
                     (unused, failure) -> {
-                      if (failure != null
-                          && TidemarkException.unwrapFailure(failure) instanceof Refusal error) {
+                      if (failure == null) {
+                        result.complete(null);
+                        return;
+                      }
+                      if (TidemarkException.unwrapFailure(failure) instanceof Refusal error) {
                         refusal.set(error.reason);
                       }
-                      boolean isLast = remainingCount.decrementAndGet() == 0;
-                      TidemarkException reason = failure == null ? null : refusal.get();
-                      if (reason != null && isLast) {
-                        result.completeExceptionally(reason);
-                      } else if (failure == null || isLast) {
-                        result.complete(null);
+                      if (remainingCount.decrementAndGet() == 0) {
+                        finish.run();
+                      } else {
+                        CompletableFuture.delayedExecutor(
+                                TableCheck.ANSWER_TIMEOUT.toMillis(), MILLISECONDS)
+                            .execute(finish);
                       }
                     }));
     return result;
@@ -77,10 +96,8 @@ final class SelectionCheck {
 
   /** Fails with a {@link Refusal}, or with another exception if the shard gives no result. */
   private CompletableFuture<Void> checkShard(TableSelection table, int shard, StartPosition start) {
-    return TableCheck.fetchLatestToken(client, shard, List.of(table.getTable()))
-        .thenCompose(
-            token ->
-                client.readAsync(token, table.getTable(), List.of(), TableCheck.ANSWER_TIMEOUT))
+    return TableCheck.fetchLatestToken(client, shard, List.of(table.getTable()), STEP_TIMEOUT)
+        .thenCompose(token -> client.readAsync(token, table.getTable(), List.of(), STEP_TIMEOUT))
         .thenCompose(
             result -> {
               try {
@@ -151,7 +168,7 @@ final class SelectionCheck {
           }
         });
     return result
-        .completeOnTimeout(null, TableCheck.ANSWER_TIMEOUT.toMillis(), MILLISECONDS)
+        .completeOnTimeout(null, STEP_TIMEOUT.toMillis(), MILLISECONDS)
         .whenComplete((unused, failure) -> probe.close());
   }
 

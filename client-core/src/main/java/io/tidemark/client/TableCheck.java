@@ -64,7 +64,7 @@ final class TableCheck {
         tables.isEmpty()
             ? List.of()
             : shards.stream()
-                .map(shard -> fetchLatestToken(client, shard, request.getTables()))
+                .map(shard -> fetchLatestToken(client, shard, request.getTables(), ANSWER_TIMEOUT))
                 .toList();
     List<CompletableFuture<Boolean>> absences =
         tables.stream().map(table -> checkAbsence(table, tokens)).toList();
@@ -101,13 +101,13 @@ final class TableCheck {
 
   /** Subscribes to {@code tables} until the first heartbeat. */
   static CompletableFuture<Token> fetchLatestToken(
-      TidemarkClient client, int shard, List<TableName> tables) {
+      TidemarkClient client, int shard, List<TableName> tables, Duration timeout) {
     SubscriptionRequest.Builder request = SubscriptionRequest.builder().shard(shard).keysOnly(true);
     tables.forEach(request::table);
     Subscription probe = client.subscribe(request.build());
     return probe
         .whenStarted()
-        .orTimeout(ANSWER_TIMEOUT.toMillis(), MILLISECONDS)
+        .orTimeout(timeout.toMillis(), MILLISECONDS)
         .thenApply(unused -> Objects.requireNonNull(probe.pollBatch()).resumeToken())
         .whenComplete((token, failure) -> probe.close());
   }

@@ -143,7 +143,7 @@ public abstract sealed class TidemarkClient implements AutoCloseable
 
   /** Yields the current definition of {@code table} on a replica of {@code shard}. */
   public CompletableFuture<TableSchema> describeTable(int shard, TableName table) {
-    return TableCheck.fetchLatestToken(this, shard, List.of(table))
+    return TableCheck.fetchLatestToken(this, shard, List.of(table), requestTimeout)
         .exceptionally(
             failure -> {
               throw TidemarkException.unwrapFailure(failure) instanceof TidemarkException error

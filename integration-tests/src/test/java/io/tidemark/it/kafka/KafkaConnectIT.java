@@ -52,6 +52,13 @@ class KafkaConnectIT {
       transforms.router.type=io.debezium.transforms.outbox.EventRouter
       """;
 
+  private static final String SELECT_SETTINGS =
+      """
+      name=selected
+      topic.prefix=selected
+      select=[{"table":"shop.orders","where":{"id":[2,4]},"columns":["status"]}]
+      """;
+
   @Test
   void copiesASnapshotAndResumesAfterAWorkerCrashAndAFailover(@TempDir Path directory)
       throws Exception {
@@ -90,12 +97,13 @@ class KafkaConnectIT {
         worker.destroyForcibly().waitFor();
         cluster.executeSql(0, "UPDATE shop.orders SET id = 2");
         cluster.killNode(cluster.waitForPrimary(0).id());
-        kafka.startWorker(connector, connector + OUTBOX_SETTINGS);
+        kafka.startWorker(connector, connector + OUTBOX_SETTINGS, connector + SELECT_SETTINGS);
 
         assertThat(pollRecord(consumer, 1).value()).contains("\"op\":\"d\"");
         assertThat(pollRecord(consumer, 1).value()).isNull();
         assertThat(pollRecord(consumer, 2).value()).contains("\"op\":\"c\"");
       }
+      assertSelectionLimitsRowsAndColumns(kafka, cluster);
       assertOutboxRouterContinuesAfterTruncate(kafka, cluster);
       assertBrokerAcceptsLongTableName(kafka, cluster);
     }
@@ -141,6 +149,15 @@ class KafkaConnectIT {
                 }
               });
       return cluster.sendHttpRequest(request).body();
+    }
+  }
+
+  private static void assertSelectionLimitsRowsAndColumns(KafkaProcesses kafka, TestCluster cluster)
+      throws Exception {
+    try (var consumer = kafka.openConsumer("selected.shop.orders")) {
+      assertThat(pollRecord(consumer, 2).value()).contains("\"after\":{\"status\":\"PAID\"}");
+      cluster.executeSql(0, "INSERT shop.orders (id, status) VALUES (3, 'NEW'), (4, 'NEW')");
+      assertThat(pollRecord(consumer, 4).value()).contains("\"after\":{\"status\":\"NEW\"}");
     }
   }
 

@@ -41,13 +41,14 @@ import org.junit.jupiter.api.io.TempDir;
  * Counts the bytes and the servers' CPU time of consumers with and without selections, and times
  * replays and snapshots. Run it with {@code -Dit.test=SelectionBenchmark}. The properties {@code
  * rate}, {@code seconds}, {@code rounds}, {@code tenantsOnly} and {@code gateway} change the load.
- * Each consumer has a client of its own, and reads nothing back.
+ * Each consumer has a client of its own, and reads each row back if {@code readBack} is true.
  */
 class SelectionBenchmark {
   private static final int TENANT_COUNT = 1000;
   private static final int RATE = Integer.getInteger("rate", 500);
   private static final int SECONDS = Integer.getInteger("seconds", 10);
   private static final int ROUND_COUNT = Integer.getInteger("rounds", 3);
+  private static final boolean READS_BACK = Boolean.getBoolean("readBack");
   private static final TableSelection ORDERS = TableSelection.of("shop.orders");
   private static final List<String> COLUMNS =
       List.of("id", "tenant", "status", "c1", "c2", "c3", "c4", "c5", "note");
@@ -122,7 +123,8 @@ class SelectionBenchmark {
             clients
                 .get(index)
                 .subscribe(SubscriptionRequest.builder().select(selections.apply(index)).build());
-        subscription.setReadableListener(() -> countEvents(subscription));
+        TidemarkClient client = clients.get(index);
+        subscription.setReadableListener(() -> countEvents(client, subscription));
         starts.add(subscription.whenStarted());
         if (index % 50 == 49) {
           starts.forEach(CompletableFuture::join);
@@ -238,11 +240,22 @@ class SelectionBenchmark {
     return "INSERT shop." + table + " (id, tenant, note) VALUES " + String.join(",", rows);
   }
 
-  private void countEvents(Subscription subscription) {
+  private void countEvents(TidemarkClient client, Subscription subscription) {
     for (EventBatch batch; (batch = subscription.pollBatch()) != null; ) {
       for (ChangeEvent event : batch.events()) {
         rowBytes.add(event.after().getLength());
-        eventCount.increment();
+        if (READS_BACK) {
+          var unused =
+              client
+                  .readAsync(
+                      event.token(), event.table(), List.of(event.key()), TestCluster.TIMEOUT)
+                  .thenAccept(
+                      result ->
+                          eventCount.add(
+                              event.key().equals(result.getFirstRow().getKey()) ? 1 : 0));
+        } else {
+          eventCount.increment();
+        }
       }
     }
   }
