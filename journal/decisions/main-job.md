@@ -101,3 +101,8 @@ The same layout and load in a third cluster, whose floor was 11 / 49. Replicas a
 - **The handover fired eight times in six minutes** on four shards, and one shard's primary went round all three machines. One handover raised a second's commit p99 to 1.5 s. After another, a primary answered 3.8 million reads.
 - **A replica with half of its cores withheld hardly applied.** Its backlog grew by 0.9 s each second while its MySQL used three times the usual CPU. I first took the wait that it caused in `bench` for a slow consumer.
 - **`mixed` still collapsed,** at 54 s for the median read-back and a commit p99 of 5.7 s. Replicas spent 3 cores in Java on replays, garbage collection and delivery, their appliers fell behind, and flow control then limited commits.
+
+## One shard set with pools
+
+**Question.** A twelfth has 4 shards per gateway and 12 consumers per machine, so it understates a gateway's input and overstates a consumer's connections.
+With 16 shards, 9 gateways and 75 consumers on 25 machines, each gateway and consumer machine has the load and the connections of the full size. Do pools register, spread evenly and survive a lost zone there?
