@@ -285,6 +285,8 @@
         <version>3.5.6</version>
         <configuration>
           <forkCount>${test.forkCount}</forkCount>
+          <!-- With the default of a quarter of the memory, four forks can exhaust the machine. -->
+          <argLine>-Xmx2g</argLine>
           <systemPropertyVariables>
             <jqwik.database>target/jqwik-${surefire.forkNumber}.database</jqwik.database>
           </systemPropertyVariables>
