@@ -62,6 +62,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Operating from the manual](decisions/operator-trial.md)
 - [Overall design](decisions/overall-design.md)
 - [Recovering on a saturated link](decisions/overload-recovery.md)
+- [Overload control](decisions/overload-control.md)
 - [Peer capabilities](decisions/peer-capabilities.md)
 - [A primary without fsync](decisions/primary-without-fsync.md)
 - [The Python client](decisions/python-client.md)

@@ -66,6 +66,11 @@ class ClusterTest(unittest.TestCase):
             f"INSERT {self.table} VALUES " + ",".join(f"({row_id})" for row_id in ids),
         )
 
+    def test_throttle_check_admits_jobs_on_an_idle_shard(self) -> None:
+        wait_until(lambda: self.client.check_throttle(1) is None)
+        with self.assertRaises(ValueError):
+            self.client.check_throttle(99)
+
     def start_member(self, events: list[Event]) -> tuple[GroupConsumer, Future[None]]:
         member = self.client.join_group(self.group, [self.table], events.extend, start="earliest")
         return member, self.executor.submit(member.run)

@@ -3,6 +3,7 @@
 import os
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from http import HTTPStatus
 from pathlib import Path
 from typing import get_args
 from weakref import WeakSet
@@ -18,7 +19,7 @@ from ._selection import Select, create_selection
 from ._stream import check_start
 from ._subscription import MAX_BATCH_EVENTS, Subscription
 from ._topology import Topology
-from ._transport import Router
+from ._transport import Router, parse_response
 
 CURSOR_PREFIX = "c1"
 START_TIMEOUT_S = 5.0
@@ -153,6 +154,20 @@ class Client:
     def wait_for_gtid(self, shard: int, gtid: str) -> VisiblePosition:
         """Return a token for `gtid`, which may be a GTID set, and a MySQL server that shows it."""
         return self._wait_for_position(shard, {"shard": shard, "gtid": gtid})
+
+    def check_throttle(self, shard: int) -> str | None:
+        """Return why batch jobs should not write to `shard` now, or None if they may."""
+        try:
+            with self._get_router(shard).use_node() as node:
+                response = node.get("/v1/throttle", params={"shard": shard}, timeout=5.0)
+                if response.status_code == HTTPStatus.TOO_MANY_REQUESTS:
+                    return str(response.json()["error"]["message"])
+                parse_response(response.content)
+                return None
+        except TidemarkError as error:
+            if not error.is_retryable:
+                raise
+            return str(error)
 
     def _wait_for_position(self, shard: int, body: JsonObject) -> VisiblePosition:
         response = self._post_json(shard, "/v1/wait", body)

@@ -14,6 +14,7 @@ import io.tidemark.cli.consumer.GroupsCommand;
 import io.tidemark.cli.consumer.ReadCommand;
 import io.tidemark.cli.consumer.SqlCommand;
 import io.tidemark.cli.consumer.TailCommand;
+import io.tidemark.cli.consumer.ThrottleCommand;
 import io.tidemark.cli.nodes.NodesCommand;
 import io.tidemark.cli.operator.AccountsCommand;
 import io.tidemark.cli.operator.CertificatesCommand;
@@ -33,6 +34,7 @@ import io.tidemark.cli.operator.ReplaceNodeCommand;
 import io.tidemark.cli.operator.RollingRestartCommand;
 import io.tidemark.cli.operator.StatusCommand;
 import io.tidemark.cli.operator.SwitchoverCommand;
+import io.tidemark.cli.operator.TopCommand;
 import io.tidemark.cli.operator.TopologyCommand;
 import io.tidemark.cli.operator.UpdateTimeZonesCommand;
 import io.tidemark.client.internal.transport.NettyTransport;
@@ -69,11 +71,13 @@ public final class Main {
           NodeCommand.class,
           GatewayCommand.class,
           StatusCommand.class,
+          TopCommand.class,
           TopologyCommand.class,
           TailCommand.class,
           ReadCommand.class,
           SqlCommand.class,
           GroupsCommand.class,
+          ThrottleCommand.class,
           ClasspathCommand.class,
           CheckCommand.class,
           RepairCommand.class,

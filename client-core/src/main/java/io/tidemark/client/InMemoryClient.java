@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -51,6 +52,7 @@ public final class InMemoryClient extends TidemarkClient {
   private final Object listenerLock = new Object();
 
   private @Nullable ErrorCode readError;
+  private final Map<Integer, String> throttleReasonsByShard = new HashMap<>();
   private boolean closed;
 
   /** Creates {@code shardCount} empty shards, each with all {@code tables}. */
@@ -91,6 +93,23 @@ public final class InMemoryClient extends TidemarkClient {
   /** Makes every read and wait fail with {@code code}, until it is set to null. */
   public synchronized void setReadError(@Nullable ErrorCode code) {
     readError = code;
+  }
+
+  /**
+   * Makes {@link #checkThrottle} return {@code reason} for {@code shard}, until it is set to null.
+   */
+  public synchronized void setThrottleReason(int shard, @Nullable String reason) {
+    ClientConfig.checkShard(shard, shards.size());
+    throttleReasonsByShard.compute(shard, (unused, previous) -> reason);
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> checkThrottleAsync(int shard) {
+    return runRequest(
+        () -> {
+          ClientConfig.checkShard(shard, shards.size());
+          return Optional.ofNullable(throttleReasonsByShard.get(shard));
+        });
   }
 
   @Override

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The client of a real cluster: its {@link ShardRoutes} run on one event loop. Thread-safe. */
 final class NetworkClient extends TidemarkClient {
+  private static final Duration THROTTLE_TIMEOUT = Duration.ofSeconds(1);
+
   private static final long MIN_TICK_MS = 1;
   private static final long MAX_TICK_MS = 10;
   private static final long MAX_CLOCK_STEP_MS = 50;
@@ -201,6 +204,23 @@ final class NetworkClient extends TidemarkClient {
     try {
       checkTextLength("gtid", gtid.length());
       return mapWaitResult(submitRequest(shard, wait, timeout, /* hasToken= */ false));
+    } catch (TidemarkException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> checkThrottleAsync(int shard) {
+    try {
+      return submitRequest(
+              shard, new Request.CheckThrottle(shard), THROTTLE_TIMEOUT, /* hasToken= */ false)
+          .exceptionallyCompose(
+              failure ->
+                  TidemarkException.unwrapFailure(failure) instanceof TidemarkException error
+                          && error.isRetryable()
+                      ? CompletableFuture.completedFuture(
+                          Optional.of("no primary answered: " + error.getMessage()))
+                      : CompletableFuture.failedFuture(failure));
     } catch (TidemarkException e) {
       return CompletableFuture.failedFuture(e);
     }

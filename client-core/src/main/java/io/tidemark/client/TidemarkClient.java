@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -295,6 +296,18 @@ public abstract sealed class TidemarkClient implements AutoCloseable
    * An empty list means all tables.
    */
   public abstract CompletableFuture<List<TableName>> fetchKeyTables(int shard, Duration timeout);
+
+  /**
+   * Returns why batch jobs should not write to {@code shard} now, or nothing if they may. A job
+   * calls this before each of its transactions, and sleeps briefly while there is a reason. A shard
+   * whose primary does not answer within a second is throttled too.
+   */
+  public Optional<String> checkThrottle(int shard) throws InterruptedException {
+    return awaitResult(checkThrottleAsync(shard));
+  }
+
+  /** The asynchronous form of {@link #checkThrottle}. */
+  public abstract CompletableFuture<Optional<String>> checkThrottleAsync(int shard);
 
   /** Closes all connections. Open subscriptions and pending requests fail. */
   @Override

@@ -7,6 +7,8 @@ import io.tidemark.cli.support.CommandException;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.Quantities;
 import io.tidemark.testkit.fleet.ClockReport;
 import io.tidemark.testkit.fleet.WorkerAgent;
 import io.tidemark.testkit.fleet.WorkerListener;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,9 +80,34 @@ public final class BenchCommand extends BaseCommand {
       description = "MySQL's buffer pool on each node of the temporary cluster.")
   private @Nullable Integer bufferPoolMib;
 
+  @Option(
+      names = "--link-limit",
+      paramLabel = "SIZE[:TIME]",
+      description =
+          "Limit what each node of the temporary cluster sends per second, such as 50MiB, during the measured time or its first TIME. Needs iproute2.")
+  private @Nullable String linkLimitText;
+
   @Mixin private ConsumerThreadsOption consumerThreads;
 
   private final RunClock clock = new RunClock();
+  private Callable<?> measuredTimeAction = List::of;
+
+  private record LinkLimit(long bytesPerSecond, long durationMs) {
+    static @Nullable LinkLimit parse(@Nullable String text, long measuredMs) {
+      if (text == null) {
+        return null;
+      }
+      String[] fields = text.split(":", 2);
+      long bytesPerSecond = Quantities.parseBytes(fields[0]);
+      if (bytesPerSecond < 1 << 20 || bytesPerSecond > 10L << 30) {
+        throw new IllegalArgumentException(
+            "--link-limit is " + fields[0] + "; expected 1MiB to 10GiB");
+      }
+      long durationMs =
+          fields.length == 1 ? measuredMs : Quantities.parseDuration(fields[1]).toMillis();
+      return new LinkLimit(bytesPerSecond, Math.min(measuredMs, durationMs));
+    }
+  }
 
   @Override
   protected void run() throws IOException, InterruptedException {
@@ -99,13 +127,35 @@ public final class BenchCommand extends BaseCommand {
     checkUsage(
         (rowCacheMib == null || rowCacheMib >= 1) && (bufferPoolMib == null || bufferPoolMib >= 5),
         "--row-cache-mib must be at least 1, and --buffer-pool-mib at least 5");
+    checkUsage(
+        clientConfigFile == null || linkLimitText == null, "--client-config excludes --link-limit");
     int threadCount = parseArgument(consumerThreads::getThreadCount);
     if (clientConfigFile == null) {
       LoadSettings settings =
           parseArgument(() -> load.createSettings(1, LocalCluster.MAX_SHARD_COUNT));
+      LinkLimit linkLimit =
+          parseArgument(() -> LinkLimit.parse(linkLimitText, settings.durationMs()));
+      if (linkLimit != null && !LinkLimiter.isInOwnNamespace()) {
+        int status = LinkLimiter.runInNamespace(getArguments());
+        if (status != 0) {
+          throw new CommandException("the run in a network namespace ended with status " + status);
+        }
+        return;
+      }
+      LinkLimiter limiter = linkLimit == null ? null : new LinkLimiter(linkLimit.bytesPerSecond());
       printProgress("Starting a temporary cluster");
       try (LocalCluster cluster =
           LocalCluster.startTemporary(settings.countShards(), listMysqlOptions(), listSettings())) {
+        if (linkLimit != null && limiter != null) {
+          List<NodeSpec> nodes = cluster.getDirectory().loadConfig().getNodes();
+          measuredTimeAction =
+              () -> {
+                limiter.limitLinks(nodes);
+                Thread.sleep(linkLimit.durationMs());
+                limiter.removeLimits();
+                return nodes;
+              };
+        }
         runLocally(ClientConfig.load(cluster.getClientConfigFile()), settings, threadCount);
       }
       return;
@@ -166,7 +216,7 @@ public final class BenchCommand extends BaseCommand {
     try {
       keys.createKeys(run.getSchema().database(), settings.scenario().resumedConsumerCount());
       run.prepareRun();
-      return run.executeRun();
+      return run.executeRun(measuredTimeAction);
     } finally {
       keys.revokeKeys();
     }

@@ -151,6 +151,15 @@ final class LoadOptions {
       description = "Selects the transactions. Default: random.")
   private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
+  /** {@code throttled-jobs} alone modifies the default parts. */
+  private Set<Traffic> selectTraffic() {
+    Set<Traffic> parts = new TreeSet<>(traffic);
+    if (workload == WorkloadKind.MIXED && Set.of(Traffic.THROTTLED_JOBS).containsAll(parts)) {
+      parts.addAll(Traffic.DEFAULTS);
+    }
+    return parts;
+  }
+
   /** Returns the settings, or throws {@link IllegalArgumentException} for an invalid option. */
   LoadSettings createSettings(int defaultShardCount, int maxShardCount) {
     int count = Objects.requireNonNullElse(shardCount, defaultShardCount);
@@ -171,7 +180,7 @@ final class LoadOptions {
     }
     return new LoadSettings(
         workload,
-        workload == WorkloadKind.MIXED && traffic.isEmpty() ? Traffic.DEFAULTS : traffic,
+        selectTraffic(),
         rates,
         consumerCount,
         warmup.toMillis(),

@@ -8,12 +8,17 @@ import io.tidemark.server.admin.ServiceKeyClient;
 import io.tidemark.server.admin.ServiceKeyList;
 import io.tidemark.server.admin.ServiceKeySynchronizer;
 import io.tidemark.server.security.ApiKeyRecord;
+import io.tidemark.server.security.ApiKeys;
+import io.tidemark.server.security.KeyQuota;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Changes the service keys of the shards that have a primary, from which the others copy them. */
 public final class ClusterKeys {
@@ -92,6 +97,45 @@ public final class ClusterKeys {
           "Shards " + failedShards + " accept the key until they reach another shard.");
     }
     return !changedLists.isEmpty();
+  }
+
+  /** Returns what the available shards know together. */
+  ServiceKeyList fetchMergedList() throws InterruptedException {
+    List<ServiceKeyList> lists = new ArrayList<>();
+    shards.forEachPrimary(primary -> lists.add(keyClient.listKeys(primary.id())));
+    return lists.stream().reduce(ServiceKeyList.EMPTY, ServiceKeyList::mergeWith);
+  }
+
+  /** Sets the quota of the key {@code name}. A null rate stays as it is. */
+  public KeyQuota setQuota(
+      String name, @Nullable Long readsPerSecond, @Nullable Long bytesPerSecond)
+      throws InterruptedException {
+    ServiceKeyList list = fetchMergedList();
+    Set<String> keyIds =
+        name.equals(ApiKeys.DEFAULT_KEY_NAME) ? Set.of(name) : list.findHashes(name);
+    KeyQuota lastQuota = null;
+    for (String keyId : keyIds) {
+      KeyQuota previous = list.findQuota(keyId);
+      // The time puts it after a quota that only an unavailable shard has.
+      KeyQuota quota =
+          new KeyQuota(
+              keyId,
+              Math.max(previous.version() + 1, System.currentTimeMillis()),
+              Objects.requireNonNullElse(readsPerSecond, previous.readsPerSecond()),
+              Objects.requireNonNullElse(bytesPerSecond, previous.bytesPerSecond()));
+      shards.forEachPrimary(
+          primary -> {
+            keyClient.setQuota(primary.id(), quota);
+            shards.waitForServingNodes(
+                primary.shard(),
+                nodeId -> keyClient.listKeys(nodeId).findQuota(keyId).version() >= quota.version());
+          });
+      lastQuota = quota;
+    }
+    if (lastQuota == null) {
+      throw new CommandException("no shard has a service key named '" + name + "'");
+    }
+    return lastQuota;
   }
 
   private boolean hasKey(String nodeId, String name) throws IOException {

@@ -8,12 +8,16 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.PrivateFiles;
+import io.tidemark.server.config.Quantities;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
+import io.tidemark.server.security.KeyQuota;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,11 +27,12 @@ import picocli.CommandLine.Parameters;
 /** The parent of the commands that manage services' API keys. Stateless. */
 @Command(
     name = "keys",
-    description = "Create, list and revoke the API keys of services.",
+    description = "Create, list, limit and revoke the API keys of services.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       KeysCommand.CreateCommand.class,
       KeysCommand.ListCommand.class,
+      KeysCommand.LimitCommand.class,
       KeysCommand.RevokeCommand.class
     })
 public final class KeysCommand {
@@ -108,6 +113,59 @@ public final class KeysCommand {
                       String.join(" ", key.tables())));
       printResult(table.toString());
     }
+  }
+
+  @Command(
+      name = "limit",
+      description =
+          "Set the rates that a key may use on each node and gateway. Its events wait beyond them.")
+  static final class LimitCommand extends BaseCommand {
+    @Mixin private ClientConfigOption clientConfig;
+
+    @Parameters(paramLabel = "NAME", description = "The key's name, or 'default'.")
+    private String name;
+
+    @Option(names = "--reads", paramLabel = "N", description = "Rows per second; 0 for no limit.")
+    private @Nullable Long readsPerSecond;
+
+    @Option(
+        names = "--bytes",
+        paramLabel = "SIZE",
+        description = "Events and results per second, such as 10MiB; 0 for no limit.")
+    private @Nullable String bytesText;
+
+    @Override
+    protected void run() throws IOException, InterruptedException {
+      String text = bytesText;
+      checkUsage(readsPerSecond != null || text != null, "give --reads, --bytes or both");
+      Long bytesPerSecond = text == null ? null : parseArgument(() -> Quantities.parseBytes(text));
+      parseArgument(
+          () ->
+              new KeyQuota(
+                  ApiKeys.DEFAULT_KEY_NAME,
+                  0,
+                  Objects.requireNonNullElse(readsPerSecond, 0L),
+                  Objects.requireNonNullElse(bytesPerSecond, 0L)));
+      KeyQuota quota =
+          new ClusterKeys(new AdminClient(clientConfig.load()), this::printProgress)
+              .setQuota(name, readsPerSecond, bytesPerSecond);
+      printResult(
+          "The quota of "
+              + name
+              + " is "
+              + formatQuota(quota.readsPerSecond(), quota.bytesPerSecond()));
+    }
+  }
+
+  static String formatQuota(long readsPerSecond, long bytesPerSecond) {
+    List<String> parts = new ArrayList<>();
+    if (readsPerSecond > 0) {
+      parts.add(readsPerSecond + " reads/s");
+    }
+    if (bytesPerSecond > 0) {
+      parts.add(bytesPerSecond + " B/s");
+    }
+    return parts.isEmpty() ? "unlimited" : String.join(", ", parts);
   }
 
   @Command(name = "revoke", description = "Revoke a key, and close its connections and streams.")

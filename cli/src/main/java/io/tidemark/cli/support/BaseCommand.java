@@ -1,5 +1,6 @@
 package io.tidemark.cli.support;
 
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import picocli.CommandLine;
@@ -18,6 +19,11 @@ public abstract class BaseCommand implements Callable<Integer> {
   public final Integer call() throws Exception {
     run();
     return CommandLine.ExitCode.OK;
+  }
+
+  /** Returns the arguments of this process, from the command's name on. */
+  protected final List<String> getArguments() {
+    return spec.root().commandLine().getParseResult().originalArgs();
   }
 
   /** Prints a line to stdout. */

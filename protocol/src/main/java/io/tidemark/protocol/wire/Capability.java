@@ -42,4 +42,6 @@ public enum Capability {
 
   /** The server accepts a selection in subscriptions and groups, and the columns of a read. */
   SELECTIONS,
+  /** The server accepts {@link Message.CheckThrottle}. */
+  THROTTLE,
 }

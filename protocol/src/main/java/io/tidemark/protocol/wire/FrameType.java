@@ -22,6 +22,7 @@ public final class FrameType {
   public static final byte GET_TOPOLOGY = 0x1c;
 
   public static final byte DESCRIBE_KEY = 0x22;
+  public static final byte CHECK_THROTTLE = 0x2c;
   public static final byte SUBSCRIBE_SELECTION = 0x30;
 
   /** The only type that travels in both directions. */
@@ -44,6 +45,7 @@ public final class FrameType {
   public static final byte TOPOLOGY = 0x5d;
 
   public static final byte KEY_TABLES = 0x62;
+  public static final byte THROTTLE_RESULT = 0x6c;
 
   private FrameType() {}
 }

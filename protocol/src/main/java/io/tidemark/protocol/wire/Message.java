@@ -195,6 +195,12 @@ public sealed interface Message {
   /** The tables and {@code DATABASE.*} patterns that an API key allows; empty for all tables. */
   record KeyTables(int id, List<String> tables) implements Message {}
 
+  /** Asks the primary of {@code shard} whether batch jobs may write. */
+  record CheckThrottle(int id, int shard) implements Message {}
+
+  /** The response to {@link CheckThrottle}; {@code reason} is empty if they may. */
+  record ThrottleResult(int id, String reason) implements Message {}
+
   /** Requests a {@link GroupResult} from the shard's primary. */
   record Group(int id, GroupRequest request) implements Message {}
 

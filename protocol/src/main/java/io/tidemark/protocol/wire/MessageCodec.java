@@ -106,6 +106,8 @@ public final class MessageCodec {
       case FrameType.SCHEMA -> readSchema(input);
       case FrameType.WAIT_RESULT -> new Message.WaitResult(id, readToken(input), readString(input));
       case FrameType.DESCRIBE_KEY -> new Message.DescribeKey(id);
+      case FrameType.CHECK_THROTTLE -> new Message.CheckThrottle(id, input.readInt());
+      case FrameType.THROTTLE_RESULT -> new Message.ThrottleResult(id, readString(input));
       case FrameType.KEY_TABLES ->
           new Message.KeyTables(
               id, List.of(Json.fromBytes(Fields.readBytes(input), String[].class)));
@@ -248,6 +250,9 @@ public final class MessageCodec {
       return FrameType.PROBE;
     } else if (message instanceof Message.DescribeKey) {
       return FrameType.DESCRIBE_KEY;
+    } else if (message instanceof Message.CheckThrottle check) {
+      output.writeInt(check.shard());
+      return FrameType.CHECK_THROTTLE;
     } else if (message instanceof Message.Group group) {
       Fields.writeBytes(output, Json.toBytes(group.request()));
       return FrameType.GROUP;
@@ -295,6 +300,9 @@ public final class MessageCodec {
     } else if (message instanceof Message.KeyTables result) {
       Fields.writeBytes(output, Json.toBytes(result.tables()));
       return FrameType.KEY_TABLES;
+    } else if (message instanceof Message.ThrottleResult result) {
+      writeString(output, result.reason());
+      return FrameType.THROTTLE_RESULT;
     } else if (message instanceof Message.GroupResult result) {
       Fields.writeBytes(output, Json.toBytes(result.groups()));
       return FrameType.GROUP_RESULT;

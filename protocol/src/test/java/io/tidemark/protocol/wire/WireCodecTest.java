@@ -111,6 +111,8 @@ class WireCodecTest {
     values.add(new Message.WaitForGtid(id, 2, text, 5));
     values.add(new Message.WaitResult(id, TOKEN, text));
     values.add(new Message.DescribeKey(id));
+    values.add(new Message.CheckThrottle(id, 47));
+    values.add(new Message.ThrottleResult(id, text));
     values.add(new Message.KeyTables(id, List.of(text)));
     values.add(
         new Message.Group(id, GroupRequest.commit(1, text, "m", id, StartPosition.after(TOKEN))));

@@ -39,6 +39,7 @@ public final class AdminServices implements AutoCloseable {
   private volatile @Nullable ServiceKeySynchronizer keySynchronizer;
   private volatile @Nullable AccountReconciler accountReconciler;
   private volatile @Nullable OldPasswordCopier oldPasswordCopier;
+  private volatile @Nullable LockWaitRoute lockWaitRoute;
 
   /** Creates the parts that the consensus layer needs. Starts no thread. */
   public AdminServices(NodeConfig config, NodeTls tls, MeterRegistry registry) throws IOException {
@@ -114,6 +115,7 @@ public final class AdminServices implements AutoCloseable {
     accountReconciler = reconciler;
     new AccountRoutes(keyRoutes, passwordRoutes, reconciler).addTo(router);
     TimeZoneRoute.addTo(router, passwordRoutes, mysql);
+    lockWaitRoute = new LockWaitRoute(mysql, router);
     var rotation = new PasswordRotation(mysql);
     passwordRoutes.addTo(router, rotation);
     oldPasswordCopier =
@@ -138,6 +140,9 @@ public final class AdminServices implements AutoCloseable {
     }
     if (oldPasswordCopier != null) {
       oldPasswordCopier.close();
+    }
+    if (lockWaitRoute != null) {
+      lockWaitRoute.close();
     }
     reloader.close();
     topology.close();

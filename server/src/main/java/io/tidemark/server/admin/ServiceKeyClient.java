@@ -3,6 +3,7 @@ package io.tidemark.server.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.security.ApiKeyRecord;
+import io.tidemark.server.security.KeyQuota;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -28,6 +29,11 @@ public record ServiceKeyClient(AdminClient client) {
   /** Adds {@code key} to the shard of {@code nodeId}. Idempotent. */
   public void createKey(String nodeId, ApiKeyRecord key) throws IOException {
     client.sendAdminRequest(nodeId, ServiceKeyRoutes.KEYS_PATH, key);
+  }
+
+  /** Sets {@code quota} on the shard of {@code nodeId}, unless that has a later one. Idempotent. */
+  public void setQuota(String nodeId, KeyQuota quota) throws IOException {
+    client.sendAdminRequest(nodeId, ServiceKeyRoutes.QUOTA_PATH, quota);
   }
 
   /** Removes a key from the shard of {@code nodeId}, and returns whether it existed. */

@@ -3,6 +3,7 @@ package io.tidemark.server.admin;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.mysql.control.ServiceAccount;
 import io.tidemark.server.security.ApiKeyRecord;
+import io.tidemark.server.security.KeyQuota;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,16 +29,23 @@ import org.jspecify.annotations.Nullable;
 public record ServiceKeyList(
     List<ApiKeyRecord> keys,
     @Nullable Set<String> revokedHashes,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ServiceAccount> accounts) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ServiceAccount> accounts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<KeyQuota> quotas) {
   public static final ServiceKeyList EMPTY = new ServiceKeyList(List.of(), Set.of());
 
   private static final int MAX_CHANGE_KEY_COUNT = 8;
   private static final int MAX_CHANGE_ACCOUNT_COUNT = 100;
   private static final int MAX_CHANGE_HASH_COUNT = 1000;
 
-  /** JSON may omit {@code accounts}. */
+  /** JSON may omit {@code accounts} and {@code quotas}. */
   public ServiceKeyList {
     accounts = accounts == null ? List.of() : accounts;
+    quotas = quotas == null ? List.of() : quotas;
+  }
+
+  ServiceKeyList(
+      List<ApiKeyRecord> keys, @Nullable Set<String> revokedHashes, List<ServiceAccount> accounts) {
+    this(keys, revokedHashes, accounts, List.of());
   }
 
   ServiceKeyList(List<ApiKeyRecord> keys, @Nullable Set<String> revokedHashes) {
@@ -53,6 +62,13 @@ public record ServiceKeyList(
     Stream.concat(keys.stream(), other.keys.stream())
         .filter(key -> !hashes.contains(key.sha256()))
         .forEach(key -> keysByHash.putIfAbsent(key.sha256(), key));
+    Map<String, KeyQuota> quotasByKeyId = new TreeMap<>();
+    Stream.concat(quotas.stream(), other.quotas.stream())
+        .filter(quota -> !hashes.contains(quota.keyId()))
+        .forEach(
+            quota ->
+                quotasByKeyId.merge(
+                    quota.keyId(), quota, BinaryOperator.maxBy(KeyQuota.PRECEDENCE)));
     return new ServiceKeyList(
         keysByHash.values().stream().sorted(Comparator.comparing(ApiKeyRecord::name)).toList(),
         Collections.unmodifiableSet(hashes),
@@ -60,7 +76,8 @@ public record ServiceKeyList(
             .filter(account -> !hashes.contains(account.id()))
             .distinct()
             .sorted(Comparator.comparing(ServiceAccount::name).thenComparing(ServiceAccount::id))
-            .toList());
+            .toList(),
+        List.copyOf(quotasByKeyId.values()));
   }
 
   /** Returns as much of what {@code other} adds to this list as fits in one log entry. */
@@ -80,7 +97,20 @@ public record ServiceKeyList(
         other.accounts.stream()
             .filter(account -> !knownHashes.contains(account.id()))
             .limit(MAX_CHANGE_ACCOUNT_COUNT)
+            .toList(),
+        other.quotas.stream()
+            .filter(quota -> !listRevokedHashes().contains(quota.keyId()))
+            .filter(quota -> KeyQuota.PRECEDENCE.compare(quota, findQuota(quota.keyId())) > 0)
+            .limit(MAX_CHANGE_ACCOUNT_COUNT)
             .toList());
+  }
+
+  /** Returns the quota of {@code keyId}, or {@link KeyQuota#UNLIMITED}. */
+  public KeyQuota findQuota(String keyId) {
+    return quotas.stream()
+        .filter(quota -> quota.keyId().equals(keyId))
+        .findAny()
+        .orElse(KeyQuota.UNLIMITED);
   }
 
   /** Returns the hashes of the keys named {@code name}. A partition can allow more than one. */

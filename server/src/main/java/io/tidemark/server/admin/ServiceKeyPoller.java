@@ -114,6 +114,7 @@ public final class ServiceKeyPoller implements AutoCloseable {
       keysByShard.values().stream()
           .filter(list -> list.revokedHashes() == null)
           .forEach(list -> acceptedKeys.retainAll(Set.copyOf(list.keys())));
+      apiKeys.setQuotas(merged.quotas());
       apiKeys.setServiceKeys(acceptedKeys);
       apiKeys.setRevokedHashes(merged.listRevokedHashes());
     }

@@ -3,15 +3,20 @@ package io.tidemark.server.admin;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.http.ApiRequest;
 import io.tidemark.server.http.ApiResponse;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.http.JsonBody;
 import io.tidemark.server.security.ApiKeyRecord;
+import io.tidemark.server.security.ApiKeys;
+import io.tidemark.server.security.KeyQuota;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -20,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /** The HTTP endpoints that list, create and revoke one shard's service keys. Thread-safe. */
 record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
   static final String KEYS_PATH = "/v1/admin/keys";
+  static final String QUOTA_PATH = KEYS_PATH + "/quota";
   static final String REVOKE_PATH = KEYS_PATH + "/revoke";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceKeyRoutes.class);
@@ -31,6 +37,7 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
     router.addRoute(HttpMethod.GET, KEYS_PATH, HttpRouter.Access.GATEWAY_KEY, this::listKeys);
     router.addRoute(HttpMethod.POST, KEYS_PATH, access, this::createKey);
     router.addRoute(HttpMethod.POST, REVOKE_PATH, access, this::revokeKey);
+    router.addRoute(HttpMethod.POST, QUOTA_PATH, access, this::setQuota);
   }
 
   /**
@@ -66,6 +73,22 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
     String name =
         ApiRequest.parseValue("name", () -> ApiKeyRecord.checkName(body.getString("name")));
     return submitCommand(ServiceKeyStore.encodeRevocation(name), "Revoked API key " + name);
+  }
+
+  private CompletableFuture<ApiResponse> setQuota(ApiRequest request) {
+    request.parseBody(List.of("key_id", "version", "reads_per_second", "bytes_per_second"));
+    KeyQuota quota =
+        ApiRequest.parseValue("body", () -> Json.fromBytes(request.getBody(), KeyQuota.class));
+    if (!consensus.isEnabled(NodeCapability.LOG_FORMAT_3)) {
+      throw ApiRequest.createInvalidError("upgrade all nodes of the shard to use quotas");
+    }
+    if (!quota.keyId().equals(ApiKeys.DEFAULT_KEY_NAME)
+        && store.getKeyList().keys().stream()
+            .noneMatch(key -> key.sha256().equals(quota.keyId()))) {
+      throw ApiRequest.createInvalidError("the shard has no key with this key_id");
+    }
+    var change = new ServiceKeyList(List.of(), Set.of(), List.of(), List.of(quota));
+    return submitCommand(ServiceKeyStore.encodeMerge(change), "Set " + quota);
   }
 
   CompletableFuture<ApiResponse> submitCommand(byte[] command, String auditMessage) {

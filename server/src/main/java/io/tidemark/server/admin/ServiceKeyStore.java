@@ -164,6 +164,7 @@ public final class ServiceKeyStore implements ReplicatedState {
     }
     keyList = newList;
     digest = computeDigest(newList);
+    apiKeys.setQuotas(newList.quotas());
     apiKeys.setServiceKeys(newList.keys());
     apiKeys.setRevokedHashes(newList.listRevokedHashes());
     return Outcome.CHANGED;
@@ -174,7 +175,8 @@ public final class ServiceKeyStore implements ReplicatedState {
         Stream.concat(
             list.keys().stream().map(ApiKeyRecord::sha256),
             list.accounts().stream().map(ServiceAccount::id));
-    return ApiKeys.hashKey(ids.toList() + " " + list.revokedHashes());
+    return ApiKeys.hashKey(
+        ids.toList() + " " + list.revokedHashes() + (list.quotas().isEmpty() ? "" : list.quotas()));
   }
 
   @Override

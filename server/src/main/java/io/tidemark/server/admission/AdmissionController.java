@@ -7,8 +7,10 @@ import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.delivery.StreamRequest;
+import io.tidemark.server.security.Principal;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +49,9 @@ public final class AdmissionController implements AutoCloseable {
     default long getReadDebtNs() {
       return 0;
     }
+
+    /** Receives, in each window, whether most subscribers wait for the rate limit. */
+    default void reportOverload(boolean isOverloaded) {}
   }
 
   /** Runs tasks on one thread. Thread-safe. */
@@ -61,6 +66,7 @@ public final class AdmissionController implements AutoCloseable {
   final QuorumState quorum;
   final LongSupplier clockNs;
   final Timer timer;
+  final Random random;
   final CatchUpScheduler scheduler = new CatchUpScheduler();
   final LongAdder liveEventBytes = new LongAdder();
   final LongAdder catchUpEventBytes = new LongAdder();
@@ -85,6 +91,7 @@ public final class AdmissionController implements AutoCloseable {
     this.quorum = quorum;
     this.clockNs = clockNs;
     this.timer = timer;
+    random = new Random(clockNs.getAsLong());
     this.registry = registry;
     windowStartNs = clockNs.getAsLong();
     grantTimeNs = windowStartNs;
@@ -129,9 +136,18 @@ public final class AdmissionController implements AutoCloseable {
     return new AdmittedSubscription(this, source, request, backpressure, onReadable);
   }
 
-  public KeyUsage getUsage(String keyName) {
-    return usagesByKeyName.computeIfAbsent(
-        keyName, name -> new KeyUsage(name, sentBytes, registry));
+  public KeyUsage getUsage(Principal principal) {
+    KeyUsage usage =
+        usagesByKeyName.computeIfAbsent(
+            principal.getName(), name -> new KeyUsage(principal, sentBytes, clockNs, registry));
+    usage.updatePrincipal(principal);
+    return usage;
+  }
+
+  public UsageReport createUsageReport() {
+    return new UsageReport(
+        clockNs.getAsLong(),
+        usagesByKeyName.values().stream().map(KeyUsage::createReport).toList());
   }
 
   /** Records a round trip to a consumer, which has a replay or snapshot if {@code isReplaying}. */
@@ -148,6 +164,13 @@ public final class AdmissionController implements AutoCloseable {
     if (!isGrantScheduled.get() && isGrantScheduled.compareAndSet(false, true)) {
       timer.scheduleTask(this::runGrantRound, GRANT_INTERVAL_NS);
     }
+  }
+
+  private boolean areMostBehind() {
+    return usagesByKeyName.values().stream()
+            .mapToLong(usage -> 2 * usage.catchUpCount.sum() - usage.subscriptionCount.sum())
+            .sum()
+        > 0;
   }
 
   private void runGrantRound() {
@@ -189,6 +212,7 @@ public final class AdmissionController implements AutoCloseable {
       windowStartNs = grantTimeNs;
       windowStartBytes = grantTimeBytes;
       scheduler.setRateLimit(rateLimit.updateLimit(window));
+      quorum.reportOverload(window.hasWaited() && areMostBehind());
       LOGGER.debug("{} gives a limit of {} B/s", window, scheduler.getRateLimit());
     } finally {
       timer.scheduleTask(this::finishWindow, SendRateLimit.WINDOW_NS);

@@ -10,7 +10,6 @@ import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.delivery.HeartbeatSubscription;
 import io.tidemark.server.delivery.ServerSubscription;
 import io.tidemark.server.delivery.StreamRequest;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +29,11 @@ public final class AdmittedSubscription implements ServerSubscription {
 
   /** Under a rate limit, a larger delivery is a backlog. */
   private static final int MAX_LIMITED_LIVE_BYTES = 32 << 10;
+
+  /** A quota can be lifted during a long debt. */
+  private static final long MAX_WAKE_UP_DELAY_NS = MILLISECONDS.toNanos(200);
+
+  private static final long JITTER_PER_SUBSCRIPTION_NS = MILLISECONDS.toNanos(10);
 
   /** The state of the subscriber's connection. Called on the polling thread. */
   public interface Backpressure {
@@ -57,7 +61,6 @@ public final class AdmittedSubscription implements ServerSubscription {
   private final Runnable onReadable;
   private final KeyUsage usage;
   private final CatchUpScheduler.Ticket ticket;
-  private final AtomicBoolean isWakeUpScheduled = new AtomicBoolean();
 
   /** A gateway's upstream subscription, on which all of its live consumers depend. */
   private final boolean isAlwaysLive;
@@ -65,6 +68,7 @@ public final class AdmittedSubscription implements ServerSubscription {
   private @Nullable Token resumeToken;
   private @Nullable SnapshotProgress snapshot;
   private long lastDeliveryNs;
+  private long wakeUpTimeNs;
   private long backlogStartNs;
   private long lastBacklogNs;
   private boolean hasBacklog;
@@ -83,11 +87,12 @@ public final class AdmittedSubscription implements ServerSubscription {
     this.backpressure = backpressure;
     this.onReadable = onReadable;
     cursor = source.subscribe(request, onReadable);
-    usage = controller.getUsage(request.principal().getName());
+    usage = controller.getUsage(request.principal());
     ticket = new CatchUpScheduler.Ticket(request.quotaKeyName(), onReadable);
     isAlwaysLive = request.summarizesLargeTransactions() && request.principal().isAdmin();
     lastBacklogNs = controller.clockNs.getAsLong() - BACKLOG_GRACE_NS;
     setCatchUp(!isAlwaysLive && controller.scheduler.isLimited());
+    wakeUpTimeNs = lastBacklogNs;
     usage.subscriptionCount.increment();
   }
 
@@ -113,14 +118,14 @@ public final class AdmittedSubscription implements ServerSubscription {
     boolean isLimited = controller.scheduler.isLimited();
     setCatchUp(isReplaying || isBehind(isLimited, nowNs));
 
-    int allowedBytes = backpressure.limitEventBytes(maxBytes);
+    QuotaLimiter quota = usage.getLimiter();
+    int allowedBytes =
+        backpressure.limitEventBytes(quota.limitFrameBytes(maxBytes, usage.subscriptionCount));
     if (allowedBytes == 0) {
       controller.backpressureWaits.increment();
       return pollHeartbeat(token, nowNs);
     }
-    long debtNs = controller.quorum.getReadDebtNs();
-    if (debtNs > 0) {
-      scheduleWakeUp(debtNs);
+    if (waitsForDebt(quota, nowNs)) {
       return pollHeartbeat(token, nowNs);
     }
 
@@ -217,14 +222,24 @@ public final class AdmittedSubscription implements ServerSubscription {
     }
   }
 
-  private void scheduleWakeUp(long delayNs) {
-    if (isWakeUpScheduled.compareAndSet(false, true)) {
-      controller.timer.scheduleTask(
-          () -> {
-            isWakeUpScheduled.set(false);
-            onReadable.run();
-          },
-          delayNs);
+  /**
+   * Returns whether a debt forbids this poll. Near a quota, a subscription that finds a debt or is
+   * current sleeps for a random time, so that any can be the next to send.
+   */
+  private boolean waitsForDebt(QuotaLimiter quota, long nowNs) {
+    if (nowNs - wakeUpTimeNs < 0) {
+      return true;
     }
+    long debtNs = Math.max(quota.getEventDelayNs(), controller.quorum.getReadDebtNs());
+    if (debtNs == 0 && (hasBacklog || !quota.wasInDebtRecently(nowNs))) {
+      return false;
+    }
+    long jitterNs =
+        Math.min(MAX_WAKE_UP_DELAY_NS, JITTER_PER_SUBSCRIPTION_NS * usage.subscriptionCount.sum());
+    long delayNs =
+        Math.min(MAX_WAKE_UP_DELAY_NS, debtNs) + controller.random.nextLong(1 + jitterNs);
+    wakeUpTimeNs = nowNs + delayNs;
+    controller.timer.scheduleTask(onReadable, delayNs);
+    return debtNs > 0;
   }
 }

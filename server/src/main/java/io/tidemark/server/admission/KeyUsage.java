@@ -3,9 +3,14 @@ package io.tidemark.server.admission;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
+import io.tidemark.server.security.KeyQuota;
+import io.tidemark.server.security.Principal;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 
-/** What one API key uses of this process. Thread-safe. */
+/** Counts and limits what one API key uses of this process. Thread-safe. */
 public final class KeyUsage {
   private final LongAdder readCount = new LongAdder();
   private final LongAdder eventCount = new LongAdder();
@@ -14,7 +19,21 @@ public final class KeyUsage {
   final LongAdder subscriptionCount = new LongAdder();
   final LongAdder catchUpCount = new LongAdder();
 
-  KeyUsage(String keyName, LongAdder totalSentBytes, MeterRegistry registry) {
+  private final LongAdder refusalCount = new LongAdder();
+  private final LongSupplier clockNs;
+  private volatile Principal principal;
+  private volatile QuotaLimiter limiter;
+
+  KeyUsage(
+      Principal principal, LongAdder totalSentBytes, LongSupplier clockNs, MeterRegistry registry) {
+    this.principal = principal;
+    this.clockNs = clockNs;
+    limiter = new QuotaLimiter(principal.getQuota(), clockNs);
+    String keyName = principal.getName();
+    FunctionCounter.builder("tidemark.key.refused.reads", refusalCount, LongAdder::sum)
+        .description("Reads refused because of an API key's quota")
+        .tag("key", keyName)
+        .register(registry);
     this.totalSentBytes = totalSentBytes;
     FunctionCounter.builder("tidemark.key.reads", readCount, LongAdder::sum)
         .description("Row keys and conditions that an API key has read")
@@ -38,8 +57,17 @@ public final class KeyUsage {
         .register(registry);
   }
 
-  /** Counts a read of {@code keyCount} keys. */
+  /** Counts a read of {@code keyCount} keys, or throws {@code OVERLOADED} far beyond the quota. */
   public void admitRead(int keyCount) {
+    QuotaLimiter current = getLimiter();
+    if (!current.tryAdmitRead(keyCount)) {
+      refusalCount.increment();
+      throw TidemarkException.of(
+          ErrorCode.OVERLOADED,
+          "API key '%s' exceeds its quota: reads_per_second=%d, bytes_per_second=%d"
+              .formatted(
+                  principal, current.quota.readsPerSecond(), current.quota.bytesPerSecond()));
+    }
     readCount.add(keyCount);
   }
 
@@ -47,9 +75,43 @@ public final class KeyUsage {
   public void recordSentBytes(long byteCount) {
     sentBytes.add(byteCount);
     totalSentBytes.add(byteCount);
+    getLimiter().recordSentBytes(byteCount);
   }
 
   void recordEvents(int count) {
     eventCount.add(count);
+    getLimiter().recordEvents(count);
+  }
+
+  /** Follows the quota of {@code candidate} if it has replaced a revoked key of the same name. */
+  void updatePrincipal(Principal candidate) {
+    if (principal.isRevoked()) {
+      principal = candidate;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each read calls this.
+  QuotaLimiter getLimiter() {
+    QuotaLimiter current = limiter;
+    KeyQuota quota = principal.getQuota();
+    if (current.quota != quota && !current.quota.equals(quota)) {
+      current = new QuotaLimiter(quota, clockNs);
+      limiter = current;
+    }
+    return current;
+  }
+
+  UsageReport.Key createReport() {
+    KeyQuota quota = principal.getQuota();
+    return new UsageReport.Key(
+        principal.getName(),
+        readCount.sum(),
+        eventCount.sum(),
+        sentBytes.sum(),
+        refusalCount.sum(),
+        subscriptionCount.sum(),
+        catchUpCount.sum(),
+        quota.readsPerSecond(),
+        quota.bytesPerSecond());
   }
 }

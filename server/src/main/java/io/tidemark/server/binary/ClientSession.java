@@ -24,7 +24,7 @@ final class ClientSession {
     this.connection = connection;
     this.group = group;
     this.principal = principal;
-    usage = group.context.admission().getUsage(principal.getName());
+    usage = group.context.admission().getUsage(principal);
     subscriptions = new ConnectionSubscriptions(connection, group, principal);
 
     probes = new ConnectionProbes(connection, group, subscriptions);
@@ -62,6 +62,8 @@ final class ClientSession {
               ? List.of()
               : TableSets.normalize(principal.getTablePatterns());
       connection.sendMessage(new Message.KeyTables(message.id(), tables));
+    } else if (message instanceof Message.CheckThrottle check) {
+      runRequest(check, () -> answerThrottleCheck(check));
     } else if (message instanceof Message.Group request) {
       answerLater(request, () -> handleGroupRequest(request));
     } else {
@@ -76,6 +78,11 @@ final class ClientSession {
         .groups()
         .handleRequest(principal, message.request())
         .thenApply(statuses -> new Message.GroupResult(message.id(), statuses));
+  }
+
+  private void answerThrottleCheck(Message.CheckThrottle check) {
+    String reason = group.getShard(check.shard()).throttle().checkThrottle().orElse("");
+    connection.sendMessage(new Message.ThrottleResult(check.id(), reason));
   }
 
   private void answerLater(Message request, Supplier<CompletableFuture<? extends Message>> action) {

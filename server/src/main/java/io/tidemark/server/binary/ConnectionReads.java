@@ -195,7 +195,7 @@ final class ConnectionReads {
       Principal principal,
       UnansweredReads unansweredReads) {
     this.unansweredReads = unansweredReads;
-    usage = group.context.admission().getUsage(principal.getName());
+    usage = group.context.admission().getUsage(principal);
     this.connection = connection;
     this.group = group;
     this.principal = principal;

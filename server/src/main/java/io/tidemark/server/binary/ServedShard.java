@@ -12,11 +12,37 @@ import io.tidemark.server.read.ReadService;
 import io.tidemark.server.read.ShardReader;
 import io.tidemark.server.security.Principal;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What a listener serves of one shard. Immutable and thread-safe. */
 public record ServedShard(
-    ShardReader reader, EventSource events, WaitHandler waits, GroupHandler groups) {
+    ShardReader reader,
+    EventSource events,
+    WaitHandler waits,
+    GroupHandler groups,
+    ThrottleHandler throttle) {
+  /** Creates the shard of a gateway, which leaves throttle checks to the primary. */
+  public ServedShard(
+      ShardReader reader, EventSource events, WaitHandler waits, GroupHandler groups) {
+    this(
+        reader,
+        events,
+        waits,
+        groups,
+        () -> {
+          throw TidemarkException.of(
+              ErrorCode.INVALID_REQUEST, "send throttle checks to the shard's primary");
+        });
+  }
+
+  /** Answers throttle checks. Thread-safe and non-blocking. */
+  @FunctionalInterface
+  public interface ThrottleHandler {
+    /** Returns why batch jobs should wait, or throws {@link TidemarkException}. */
+    Optional<String> checkThrottle();
+  }
+
   /** Answers consumer group requests. Thread-safe and non-blocking. */
   @FunctionalInterface
   public interface GroupHandler {
@@ -34,8 +60,13 @@ public record ServedShard(
 
   /** Serves a node's own copy, whose MySQL server clients reach at {@code mysqlAddress}. */
   public static ServedShard ofNode(
-      LocalReadService reads, EventSource events, GroupHandler groups, String mysqlAddress) {
-    return new ServedShard(reads.getReader(), events, new LocalWaits(reads, mysqlAddress), groups);
+      LocalReadService reads,
+      EventSource events,
+      GroupHandler groups,
+      ThrottleHandler throttle,
+      String mysqlAddress) {
+    return new ServedShard(
+        reads.getReader(), events, new LocalWaits(reads, mysqlAddress), groups, throttle);
   }
 
   private record LocalWaits(ReadService reads, String mysqlAddress) implements WaitHandler {

@@ -17,6 +17,7 @@ public final class LocalMemberState {
   private int quarantineRank;
   private boolean mayLackChanges;
   private boolean isCloneDue;
+  private boolean isOverloaded;
   private boolean acceptsLoss;
   private @Nullable ForcedSwitchover forcedSwitchover;
   private @Nullable Demotion demotion;
@@ -38,6 +39,7 @@ public final class LocalMemberState {
         quarantineRank,
         mayLackChanges,
         isCloneDue,
+        isOverloaded,
         acceptsLoss,
         forcedSwitchover,
         demotion,
@@ -80,6 +82,10 @@ public final class LocalMemberState {
 
   public synchronized void setCloneDue(boolean isCloneDue) {
     this.isCloneDue = isCloneDue;
+  }
+
+  public synchronized void setOverloaded(boolean isOverloaded) {
+    this.isOverloaded = isOverloaded;
   }
 
   public synchronized void setLossAccepted(boolean acceptsLoss) {

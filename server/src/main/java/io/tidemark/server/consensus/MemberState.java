@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param quarantineRank how much of its copy is quarantined; lower is better, and 0 means nothing
  * @param mayLackChanges whether another copy may have acknowledged changes that its copy lacks
  * @param isCloneDue whether it is about to replace its data by a clone
+ * @param isOverloaded whether most of its subscribers wait for its rate limit
  * @param acceptsLoss whether an operator currently permits its promotion with {@code
  *     mayLackChanges}
  * @param forcedSwitchover the forced switchover that it is running
@@ -38,6 +39,7 @@ public record MemberState(
     int quarantineRank,
     boolean mayLackChanges,
     boolean isCloneDue,
+    boolean isOverloaded,
     boolean acceptsLoss,
     @Nullable ForcedSwitchover forcedSwitchover,
     @Nullable Demotion demotion,

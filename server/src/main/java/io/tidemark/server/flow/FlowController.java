@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.binlog.TransactionKind;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.log.LoggedTransaction;
@@ -11,6 +13,7 @@ import io.tidemark.server.log.PositionExpiredException;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,7 @@ public final class FlowController {
   private volatile double localBacklogSeconds = Double.NaN;
   private volatile double failoverSeconds = Double.NaN;
   private volatile double logLagSeconds = Double.NaN;
+  private volatile Optional<String> jobThrottleReason = Optional.empty();
 
   public FlowController(
       Consensus consensus,
@@ -75,7 +79,22 @@ public final class FlowController {
     double expectedSeconds = failover.estimateSeconds(nowNs, durablePosition, members);
     failoverSeconds = watermarks.isPrimary() ? expectedSeconds : Double.NaN;
     logLagSeconds = watermarks.isPrimary() ? failover.getMaxLogLagSeconds() : Double.NaN;
+    jobThrottleReason =
+        JobThrottle.findReason(
+            members,
+            policy::getBacklogSeconds,
+            throttle.getCommitRate() < CommitThrottle.UNLIMITED);
     sampleLocalProgress(nowNs, durablePosition);
+  }
+
+  /**
+   * Returns why batch jobs should wait, or throws {@code UNAVAILABLE} unless this is the primary.
+   */
+  public Optional<String> checkJobThrottle() {
+    if (!watermarks.isPrimary()) {
+      throw TidemarkException.of(ErrorCode.UNAVAILABLE, "this node is not the primary");
+    }
+    return jobThrottleReason;
   }
 
   /** Returns a suffix for the node's status, which is empty without a limit or a long backlog. */

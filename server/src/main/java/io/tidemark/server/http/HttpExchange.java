@@ -321,7 +321,7 @@ final class HttpExchange {
 
   private void recordSentBytes(long byteCount) {
     if (principal != null) {
-      services.admission().getUsage(principal.getName()).recordSentBytes(byteCount);
+      services.admission().getUsage(principal).recordSentBytes(byteCount);
     }
   }
 

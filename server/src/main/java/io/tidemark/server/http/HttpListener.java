@@ -9,11 +9,13 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.client.internal.transport.NettyTransport;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.server.admission.AdmissionController;
+import io.tidemark.server.admission.UsageReport;
 import io.tidemark.server.delivery.DeliveryScheduler;
 import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.limit.DescriptorLimit;
@@ -80,6 +82,13 @@ public final class HttpListener implements AutoCloseable {
     Gauge.builder("tidemark.http.connections", limiter, ConnectionLimiter::getConnectionCount)
         .description("Open HTTP connections")
         .register(registry);
+    services
+        .router()
+        .addRoute(
+            HttpMethod.GET,
+            UsageReport.PATH,
+            HttpRouter.Access.ADMIN_KEY,
+            request -> ApiResponse.ofJson(admission.createUsageReport()).toFuture());
   }
 
   public HttpRouter getRouter() {

@@ -73,6 +73,11 @@ public final class HttpServer implements AutoCloseable {
         TableEndpoints.PATH_PREFIX + "*",
         Access.API_KEY,
         new TableEndpoints(shards)::describeTable);
+    router.addRoute(
+        HttpMethod.GET,
+        ThrottleEndpoint.PATH,
+        Access.API_KEY,
+        new ThrottleEndpoint(shards)::checkThrottle);
     router.addRoute(HttpMethod.POST, "/v1/wait", Access.API_KEY, reads::handleWait);
     router.addRoute(
         HttpMethod.GET,

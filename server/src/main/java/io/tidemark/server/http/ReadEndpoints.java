@@ -114,7 +114,7 @@ record ReadEndpoints(ShardDirectory shards, AdmissionController admission) {
 
   private CompletableFuture<MultiReadResult> readRows(
       ApiRequest request, Token token, List<ReadRequest> requests, Duration timeout) {
-    admission.getUsage(request.getPrincipal().getName()).admitRead(ReadRequest.countKeys(requests));
+    admission.getUsage(request.getPrincipal()).admitRead(ReadRequest.countKeys(requests));
     return routeRequest(
         shards.getLocalShards().findReads(token),
         reads ->

@@ -47,7 +47,6 @@ import io.tidemark.server.repair.RepairContext;
 import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.role.DiskProbe;
 import io.tidemark.server.role.DiskWatchdog;
-import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.role.RoleContext;
 import io.tidemark.server.role.RoleThread;
 import io.tidemark.server.security.ApiKeys;
@@ -238,7 +237,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void startListeners(
-      Membership membership, MysqlEndpoint mysql, NodeControl control, RepairService repairs)
+      Membership membership, MysqlEndpoint mysql, LocalNodeControl control, RepairService repairs)
       throws IOException {
     NodeSpec self = config.self();
     Consensus consensus = membership.consensus();
@@ -274,7 +273,11 @@ public final class Node implements AutoCloseable {
             servingState,
             List.of(
                 ServedShard.ofNode(
-                    reads, events, groups::handleRequest, self.getMysqlAddress().toString())),
+                    reads,
+                    events,
+                    groups::handleRequest,
+                    control.flow()::checkJobThrottle,
+                    self.getMysqlAddress().toString())),
             /* gainsShards= */ false,
             memory,
             pacing,

@@ -32,6 +32,11 @@ record NodeQuorumState(Consensus consensus, Watermarks watermarks, ShardReader r
     return reader.getPrimaryDebtNs();
   }
 
+  @Override
+  public void reportOverload(boolean isOverloaded) {
+    consensus.getLocalState().setOverloaded(isOverloaded);
+  }
+
   private static long estimateRoundTripNs(PeerStatus peer) {
     return Math.max(
         TimeUnit.MICROSECONDS.toNanos(peer.roundTripMicros()),

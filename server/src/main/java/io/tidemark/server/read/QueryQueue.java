@@ -1,9 +1,8 @@
 package io.tidemark.server.read;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.limit.FairLimit;
+import io.tidemark.server.limit.FairQueue;
 import io.tidemark.server.security.Principal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cache misses that wait for a query. Identical misses share one {@link Query}, and batches
- * take turns between API keys and tables. Not thread-safe.
+ * take turns between API keys, and within a key between its tables. Not thread-safe.
  */
 final class QueryQueue {
   /** Beyond this size, MySQL's cost per row no longer falls, and other tables wait longer. */
@@ -65,6 +64,10 @@ final class QueryQueue {
 
   private final Map<QueryId, Query> joinableQueries = new HashMap<>();
   private final Map<QueueId, Queue<Query>> queues = new LinkedHashMap<>();
+
+  /** A queue that another one's batch has emptied leaves this order lazily. */
+  private final FairQueue<Map.Entry<QueueId, Queue<Query>>> turns = new FairQueue<>();
+
   private final FairLimit keyLimit;
 
   QueryQueue(int maxKeys) {
@@ -92,7 +95,13 @@ final class QueryQueue {
 
   void enqueueQuery(Query query) {
     query.isRunning = false;
-    queues.computeIfAbsent(query.queueId, id -> new ArrayDeque<>()).add(query);
+    queues.computeIfAbsent(query.queueId, this::createQueue).add(query);
+  }
+
+  private Queue<Query> createQueue(QueueId id) {
+    Queue<Query> queue = new ArrayDeque<>();
+    turns.addLast(id.principal(), Map.entry(id, queue));
+    return queue;
   }
 
   /** Removes a query that has left its queue. */
@@ -114,30 +123,46 @@ final class QueryQueue {
    * no request waits for, so the result can be empty.
    */
   List<Query> takeBatch() {
-    QueueId firstId = queues.keySet().iterator().next();
+    var turn = turns.removeNext();
+    while (turn.getValue().isEmpty()) {
+      turns.chargeCost(0);
+      turn = turns.removeNext();
+    }
+    QueueId firstId = turn.getKey();
     List<Query> batch = new ArrayList<>();
-    int keyCount = 0;
-    for (QueueId id : List.copyOf(queues.keySet())) {
-      if (!id.shapes().equals(firstId.shapes()) || !id.mode().equals(firstId.mode())) {
-        continue;
-      }
-      Queue<Query> queue = requireNonNull(queues.get(id));
-      int previousLength = queue.size();
-      while (!queue.isEmpty() && canJoinBatch(queue.element(), batch, keyCount)) {
-        Query query = queue.remove();
-        if (query.callbacks.isEmpty()) {
-          removeQuery(query);
-          continue;
-        }
-        query.isRunning = true;
-        keyCount += getWeight(query.requests);
-        batch.add(query);
-      }
-      if (queue.size() < previousLength) {
-        moveQueueToEnd(id, queue);
+    int keyCount = fillBatch(batch, 0, turn.getValue());
+    if (!turn.getValue().isEmpty()) {
+      turns.addLast(firstId.principal(), turn);
+    }
+    turns.chargeCost(1);
+    for (var entry : queues.entrySet()) {
+      QueueId id = entry.getKey();
+      if (id.shapes().equals(firstId.shapes()) && id.mode().equals(firstId.mode())) {
+        keyCount = fillBatch(batch, keyCount, entry.getValue());
       }
     }
+    queues.values().removeIf(Queue::isEmpty);
+    while (queues.isEmpty() && !turns.isEmpty()) {
+      turns.removeNext();
+      turns.chargeCost(0);
+    }
     return batch;
+  }
+
+  /** Moves queries from {@code queue} into {@code batch}, and returns its new number of keys. */
+  private int fillBatch(List<Query> batch, int initialKeyCount, Queue<Query> queue) {
+    int keyCount = initialKeyCount;
+    while (!queue.isEmpty() && canJoinBatch(queue.element(), batch, keyCount)) {
+      Query query = queue.remove();
+      if (query.callbacks.isEmpty()) {
+        removeQuery(query);
+        continue;
+      }
+      query.isRunning = true;
+      keyCount += getWeight(query.requests);
+      batch.add(query);
+    }
+    return keyCount;
   }
 
   private static boolean canJoinBatch(Query query, List<Query> batch, int keyCount) {
@@ -145,13 +170,6 @@ final class QueryQueue {
         || (!query.isIsolated
             && !batch.get(0).isIsolated
             && keyCount + getWeight(query.requests) <= MAX_BATCH_KEYS);
-  }
-
-  private void moveQueueToEnd(QueueId id, Queue<Query> queue) {
-    queues.remove(id);
-    if (!queue.isEmpty()) {
-      queues.put(id, queue);
-    }
   }
 
   private static int getWeight(List<ReadRequest> requests) {

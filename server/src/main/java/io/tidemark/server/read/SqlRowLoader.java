@@ -18,6 +18,7 @@ import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.change.ChangeIndex;
 import io.tidemark.server.limit.LargeRowAdmission;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -30,6 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads rows from the local MySQL, with one pooled connection per worker thread. Thread-safe. */
 final class SqlRowLoader implements RowLoader, AutoCloseable {
+  private static final int ER_LOCK_WAIT_TIMEOUT = 1205;
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final int MAX_DESCRIPTION_COUNT = 2_000;
 
@@ -116,10 +118,18 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
                   + " failed: "
                   + e.getMessage();
           throw RowSizeGuard.findRefusal(e)
-              .orElseGet(() -> TidemarkException.of(ErrorCode.UNAVAILABLE, message, e));
+              .orElseGet(() -> TidemarkException.of(classifyFailure(e), message, e));
         }
       }
     }
+  }
+
+  /** A slow query is no outage, for which clients would use the primary. */
+  static ErrorCode classifyFailure(SQLException failure) {
+    boolean isTimeout =
+        failure.getErrorCode() == ER_LOCK_WAIT_TIMEOUT
+            || failure.getCause() instanceof SocketTimeoutException;
+    return isTimeout ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE;
   }
 
   private RowSet handOffLargeRows(RowSet rows) {

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,9 @@ public final class ApiKeys {
   /** How long a process accepts service keys without being able to learn of a revocation. */
   public static final Duration MAX_STALENESS = Duration.ofSeconds(30);
 
-  private static final String DEFAULT_KEY_NAME = "default";
+  /** The name of the built-in key of consumers. */
+  public static final String DEFAULT_KEY_NAME = "default";
+
   private static final String ADMIN_KEY_NAME = "admin";
 
   private final Map<String, Principal> builtInPrincipals = new HashMap<>();
@@ -36,6 +40,7 @@ public final class ApiKeys {
   private volatile BooleanSupplier areServiceKeysComplete = () -> true;
   private volatile Set<String> revokedHashes = Set.of();
   private Set<ApiKeyRecord> serviceKeys = Set.of();
+  private Map<String, KeyQuota> quotasByKeyId = Map.of();
 
   public ApiKeys(Credentials credentials) {
     this(credentials.apiKey(), credentials.adminKey());
@@ -109,6 +114,21 @@ public final class ApiKeys {
           key.sha256(), hash -> key.toPrincipal(() -> areServiceKeysCurrent.getAsBoolean()));
     }
     serviceKeys = newKeys;
+    applyQuotas();
+  }
+
+  /** Replaces all quotas. They apply to open connections too. */
+  public synchronized void setQuotas(Collection<KeyQuota> quotas) {
+    quotasByKeyId = quotas.stream().collect(Collectors.toMap(KeyQuota::keyId, quota -> quota));
+    applyQuotas();
+  }
+
+  private void applyQuotas() {
+    BiConsumer<String, Principal> apply =
+        (keyId, principal) ->
+            principal.setQuota(quotasByKeyId.getOrDefault(keyId, KeyQuota.UNLIMITED));
+    servicePrincipals.forEach(apply);
+    builtInPrincipals.values().forEach(principal -> apply.accept(principal.getName(), principal));
   }
 
   /** Returns whether a key named {@code name} exists and is not revoked. */

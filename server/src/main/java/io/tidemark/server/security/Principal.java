@@ -31,6 +31,7 @@ public final class Principal {
   private final Set<TableName> tables = new HashSet<>();
   private final BooleanSupplier isKeyCurrent;
   private volatile boolean isRevoked;
+  private volatile KeyQuota quota = KeyQuota.UNLIMITED;
 
   /** Creates a principal; each table pattern is {@code *}, {@code db.*} or {@code db.table}. */
   public Principal(String name, List<String> tablePatterns, boolean isAdmin) {
@@ -125,6 +126,15 @@ public final class Principal {
     return TidemarkException.of(
         ErrorCode.UNAVAILABLE,
         "this server cannot verify the API key without recent contact with a leader");
+  }
+
+  /** Returns the key's current quota. Costs one volatile read. */
+  public KeyQuota getQuota() {
+    return quota;
+  }
+
+  public void setQuota(KeyQuota quota) {
+    this.quota = quota;
   }
 
   void revoke() {

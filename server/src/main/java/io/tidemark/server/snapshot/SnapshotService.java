@@ -20,6 +20,7 @@ import io.tidemark.server.delivery.EventScope;
 import io.tidemark.server.delivery.LogEventReader;
 import io.tidemark.server.delivery.SnapshotSource;
 import io.tidemark.server.delivery.StreamRequest;
+import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.limit.LargeRowAdmission;
 import io.tidemark.server.limit.MemoryAccount;
 import io.tidemark.server.limit.MemoryBudget;
@@ -37,8 +38,6 @@ import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +86,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
   private final RateLimiter rowLimiter;
   private final LargeRowAdmission largeRows;
   private final MemoryAccount chunkAccount;
-  private final List<String> activeKeyNames = new ArrayList<>();
+  private final FairLimit activeSnapshots;
   private final Counter scannedRows;
 
   /** Creates the service. It connects to {@code mysql} only while a snapshot runs. */
@@ -101,6 +100,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     this.log = log;
     this.watermarks = watermarks;
     this.settings = settings;
+    this.activeSnapshots = new FairLimit(settings.maxSnapshots());
     this.connections =
         QueryPools.create("tidemark-snapshot", mysql, settings.scanThreads(), QUERY_TIMEOUT);
     this.executor = new GuardedScheduler("tidemark-snapshot", settings.scanThreads());
@@ -166,7 +166,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
           submitScan(scan, result, System.nanoTime() + delayNs);
           return result;
         },
-        () -> removeSnapshot(request.quotaKeyName()));
+        () -> activeSnapshots.release(request.quotaKeyName(), 1));
   }
 
   @Override
@@ -175,24 +175,17 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     connections.close();
   }
 
-  private synchronized int getActiveCount() {
-    return activeKeyNames.size();
+  private long getActiveCount() {
+    return activeSnapshots.getUsedAmount();
   }
 
-  private synchronized void addSnapshot(String keyName) {
-    int keySnapshotCount = Collections.frequency(activeKeyNames, keyName);
-    if (activeKeyNames.size() >= settings.maxSnapshots()
-        || keySnapshotCount >= settings.maxSnapshots() / 2) {
+  private void addSnapshot(String keyName) {
+    if (!activeSnapshots.tryAcquire(keyName, 1)) {
       throw TidemarkException.of(
           ErrorCode.OVERLOADED,
           "this node already runs %d snapshots, %d of them for API key '%s'"
-              .formatted(activeKeyNames.size(), keySnapshotCount, keyName));
+              .formatted(getActiveCount(), activeSnapshots.getUsedAmount(keyName), keyName));
     }
-    activeKeyNames.add(keyName);
-  }
-
-  private synchronized void removeSnapshot(String keyName) {
-    activeKeyNames.remove(keyName);
   }
 
   private void submitScan(Scan scan, CompletableFuture<EncodedChunk> result, long startTimeNs) {

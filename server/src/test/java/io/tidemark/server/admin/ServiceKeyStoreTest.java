@@ -9,6 +9,7 @@ import io.tidemark.server.admin.ServiceKeyStore.Outcome;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
+import io.tidemark.server.security.KeyQuota;
 import io.tidemark.server.security.Principal;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,33 @@ class ServiceKeyStoreTest {
     assertThat(apiKeys.authenticate(credentials.apiKey()).isAdmin()).isFalse();
     assertThat(apiKeys.authenticate(credentials.adminKey()).isAdmin()).isTrue();
     assertThat(apiKeys.authenticate(ApiKeys.hashKey("secret"))).isNull();
+  }
+
+  @Test
+  void shardsAgreeOnTheLatestQuotaAndDropItWithItsKey() {
+    createKey("search", "secret", "shop.orders");
+    Principal principal = apiKeys.authenticate("secret");
+    var other = new ServiceKeyStore(new ApiKeys(credentials));
+    var earlier = new KeyQuota(ApiKeys.hashKey("secret"), 1, 100, 0);
+    var later = new KeyQuota(earlier.keyId(), 2, 5, 0);
+    mergeChanges(other, store);
+    setQuota(store, earlier);
+    setQuota(other, later);
+    assertThat(principal.getQuota()).isEqualTo(earlier);
+    assertThat(store.getDigest()).isNotEqualTo(other.getDigest());
+
+    mergeChanges(other, store);
+    mergeChanges(store, other);
+    store.restoreSnapshot(other.saveSnapshot());
+
+    assertThat(principal.getQuota()).isEqualTo(later);
+    assertThat(principal.isRevoked()).isFalse();
+    assertThat(store.getDigest()).isEqualTo(other.getDigest());
+
+    store.applyCommand(ServiceKeyStore.encodeRevocation("search"));
+    assertThat(store.getKeyList().quotas()).isEmpty();
+    assertThat(store.getKeyList().selectChanges(other.getKeyList()))
+        .isEqualTo(ServiceKeyList.EMPTY);
   }
 
   @Test
@@ -139,6 +167,12 @@ class ServiceKeyStoreTest {
     store.restoreSnapshot(shards.get(0).saveSnapshot());
     assertThat(store.getKeyList().keys()).containsExactlyInAnyOrderElementsOf(expectedKeys);
     assertThat(shards).extracting(ServiceKeyStore::getDigest).containsOnly(store.getDigest());
+  }
+
+  private static void setQuota(ServiceKeyStore target, KeyQuota quota) {
+    target.applyCommand(
+        ServiceKeyStore.encodeMerge(
+            new ServiceKeyList(List.of(), Set.of(), List.of(), List.of(quota))));
   }
 
   private static void mergeChanges(ServiceKeyStore target, ServiceKeyStore source) {

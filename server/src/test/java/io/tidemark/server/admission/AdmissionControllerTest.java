@@ -3,12 +3,17 @@ package io.tidemark.server.admission;
 import static io.tidemark.server.admission.OverloadSimulation.LIVE_RATE;
 import static io.tidemark.server.admission.OverloadSimulation.MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidemark.server.admission.OverloadSimulation.Result;
 import io.tidemark.server.admission.OverloadSimulation.Subscriber;
+import io.tidemark.server.security.KeyQuota;
+import io.tidemark.server.security.Principal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are simulated. */
@@ -131,6 +136,61 @@ class AdmissionControllerTest {
     Result result = simulation.runSeconds(10);
 
     assertThat(result.receivedRate()).isGreaterThan(0.9 * simulation.linkRate);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 0", "0, 1265000"})
+  void holdsAKeyToItsQuotaWithoutRefusalsUntilItIsLifted(long readsPerSecond, long bytesPerSecond) {
+    List<Subscriber> limited = simulation.addSubscribers(48, "limited", 0);
+    List<Subscriber> others = simulation.addSubscribers(2, "other", 0);
+    simulation.subscribers.forEach(subscriber -> subscriber.readsBack = true);
+    simulation.runSeconds(1);
+    simulation
+        .getPrincipal("limited")
+        .setQuota(new KeyQuota("default", 1, readsPerSecond, bytesPerSecond));
+    long eventCount = -countEvents(limited);
+
+    simulation.runSeconds(30);
+
+    double eventRate = (eventCount + countEvents(limited)) / 30.0;
+    assertThat(eventRate)
+        .isCloseTo(readsPerSecond + bytesPerSecond * 1000 / LIVE_RATE, withinPercentage(5));
+    assertThat(limited)
+        .allMatch(subscriber -> subscriber.refusalCount == 0)
+        .allMatch(subscriber -> subscriber.maxSilenceNs < 1000 * MS)
+        .allMatch(subscriber -> subscriber.eventCount > 1000 + 30 * eventRate / 48 / 2);
+    assertThat(others).allMatch(subscriber -> subscriber.getLag() < LIVE_LAG);
+
+    simulation.getPrincipal("limited").setQuota(KeyQuota.UNLIMITED);
+    simulation.runSeconds(5);
+
+    assertThat(limited).allMatch(subscriber -> subscriber.getLag() < LIVE_LAG);
+  }
+
+  @Test
+  void readQuotaDoesNotLimitAConsumerThatDoesNotRead() {
+    simulation.getPrincipal("key").setQuota(new KeyQuota("default", 1, 800, 0));
+    List<Subscriber> subscribers = simulation.addSubscribers(2, "key", 0);
+
+    simulation.runSeconds(10);
+
+    assertThat(subscribers).allMatch(subscriber -> subscriber.getLag() < LIVE_LAG);
+  }
+
+  @Test
+  void refusesReadsFarBeyondTheQuota() {
+    Principal principal = simulation.getPrincipal("key");
+    principal.setQuota(new KeyQuota("default", 1, 100, 0));
+    KeyUsage usage = simulation.controller.getUsage(principal);
+    usage.admitRead(200);
+
+    assertThatThrownBy(() -> usage.admitRead(1)).hasMessageContaining("reads_per_second=100");
+
+    simulation.runSeconds(1);
+    usage.admitRead(1);
+    assertThat(usage.createReport())
+        .returns(201L, UsageReport.Key::reads)
+        .returns(1L, UsageReport.Key::refusedReads);
   }
 
   private static long countEvents(List<Subscriber> subscribers) {

@@ -28,7 +28,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
@@ -62,7 +64,7 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
   /** One consumer with one subscription. */
   final class Subscriber implements AdmittedSubscription.Backpressure {
     final AdmittedSubscription subscription;
-    final String keyName;
+    final Principal principal;
     long position;
     long eventCount;
     long maxSilenceNs;
@@ -81,8 +83,7 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
     private boolean isReadable = true;
 
     private Subscriber(String keyName, StartPosition start) {
-      this.keyName = keyName;
-      var principal = new Principal(keyName, List.of(Principal.ALL_TABLES), false);
+      principal = getPrincipal(keyName);
       subscription =
           controller.subscribe(
               OverloadSimulation.this,
@@ -122,7 +123,7 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
       }
       unreceivedBytes += delivery.getByteCount();
       queuedBytes += delivery.getByteCount();
-      controller.getUsage(keyName).recordSentBytes(delivery.getByteCount());
+      controller.getUsage(principal).recordSentBytes(delivery.getByteCount());
       transfers.add(new Transfer(this, delivery.getByteCount(), nowNs, isProbe));
     }
 
@@ -130,7 +131,7 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
       unreceivedBytes -= transfer.byteCount();
       for (int count = readsBack ? transfer.byteCount() / EVENT_BYTES : 0; count > 0; count--) {
         try {
-          controller.getUsage(keyName).admitRead(1);
+          controller.getUsage(principal).admitRead(1);
         } catch (TidemarkException e) {
           refusalCount++;
         }
@@ -157,6 +158,7 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
 
   private final Queue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::timeNs));
   private final Queue<Transfer> transfers = new ArrayDeque<>();
+  private final Map<String, Principal> principalsByName = new HashMap<>();
   private long nowNs;
   private long gatePosition = 100_000_000;
   private long queuedBytes;
@@ -181,6 +183,11 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
             () -> nowNs,
             (task, delayNs) -> tasks.add(new Task(nowNs + delayNs, task)),
             new SimpleMeterRegistry());
+  }
+
+  Principal getPrincipal(String keyName) {
+    return principalsByName.computeIfAbsent(
+        keyName, name -> new Principal(name, List.of(Principal.ALL_TABLES), false));
   }
 
   /** Adds subscribers that are {@code lag} events behind. */

@@ -11,6 +11,7 @@ import io.tidemark.testkit.workload.BenchSchema;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -94,12 +95,24 @@ public final class LoadRun implements AutoCloseable {
 
   /** Generates the load, drains the consumers and returns the checked result. */
   public BenchReport executeRun() throws IOException, InterruptedException {
+    return executeRun(List::of);
+  }
+
+  /** Like {@link #executeRun()}, and runs {@code action} from the end of the warm-up. */
+  public BenchReport executeRun(Callable<?> action) throws IOException, InterruptedException {
     long startUs = clock.getTimeUs() + START_DELAY_US;
     long measureUs = startUs + settings.warmupMs() * 1000;
     RunWindow window = new RunWindow(startUs, measureUs, measureUs + settings.durationMs() * 1000);
     CountDownLatch loadEnded = new CountDownLatch(1);
     Future<ServerMetrics.Usage> usage =
         Tasks.startTask("bench-metrics", () -> measureServers(window, loadEnded));
+    Future<?> actionResult =
+        Tasks.startTask(
+            "bench-action",
+            () -> {
+              loadEnded.await(measureUs - clock.getTimeUs(), TimeUnit.MICROSECONDS);
+              return action.call();
+            });
     LOGGER.info("Starting the load");
     try {
       Tasks.runInParallel(workers, worker -> worker.runLoad(window));
@@ -108,6 +121,7 @@ public final class LoadRun implements AutoCloseable {
     }
     long measuredUs = Math.max(1, Math.min(clock.getTimeUs(), window.endUs()) - measureUs);
 
+    Tasks.awaitResult(actionResult);
     LOGGER.info("Draining the consumers and comparing the copies");
     List<Token> endTokens =
         Tasks.mapInParallel(

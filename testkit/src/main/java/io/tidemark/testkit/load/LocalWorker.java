@@ -4,10 +4,12 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.JdbcClient;
 import io.tidemark.client.JdbcOptions;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.testkit.check.Violations;
 import io.tidemark.testkit.history.HistoryWriter;
 import io.tidemark.testkit.workload.BenchSchema;
 import io.tidemark.testkit.workload.Job;
+import io.tidemark.testkit.workload.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +56,7 @@ public final class LocalWorker implements Worker {
   private final List<JobRunner> jobs = new ArrayList<>();
   private final CountDownLatch stopRequested = new CountDownLatch(1);
   private @Nullable Resources resources;
+  private @Nullable TidemarkClient throttleClient;
   private MachineUsage usage = MachineUsage.NONE;
 
   private record Resources(LoadSettings settings, JdbcClient jdbc, ConsumerPool consumers) {}
@@ -100,12 +103,16 @@ public final class LocalWorker implements Worker {
     Resources opened =
         new Resources(settings, JdbcClient.connect(config, options), new ConsumerPool(context));
     resources = opened;
+    if (settings.traffic().contains(Traffic.THROTTLED_JOBS)
+        && !assignment.writerShards().isEmpty()) {
+      throttleClient = TidemarkClient.connect(config);
+    }
     for (int shard : assignment.writerShards()) {
       var primary = opened.jdbc().getPrimaryDataSource(shard);
       Recorder recorder = createRecorder(settings);
       writers.add(new ShardWriter(context, shard, primary, recorder));
       for (Job job : Job.selectJobs(settings.traffic())) {
-        jobs.add(new JobRunner(context, job, primary, recorder));
+        jobs.add(new JobRunner(context, job, shard, primary, throttleClient, recorder));
       }
     }
     Tasks.runInParallel(writers, ShardWriter::openConnections);
@@ -175,6 +182,9 @@ public final class LocalWorker implements Worker {
   public void close() {
     stopLoad();
     writers.forEach(ShardWriter::close);
+    if (throttleClient != null) {
+      throttleClient.close();
+    }
     if (resources != null) {
       resources.consumers().close();
       resources.jdbc().close();

@@ -24,9 +24,11 @@ import io.tidemark.testkit.workload.OrderVersions;
 import io.tidemark.testkit.workload.RelatedRows;
 import io.tidemark.testkit.workload.Traffic;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -79,6 +81,10 @@ final class ShardConsumer {
   private final CRC32C rowChecksum = new CRC32C();
   private final CompletableFuture<StreamDigest> finished = new CompletableFuture<>();
   private final Map<String, long[]> readCountsByNode = new ConcurrentHashMap<>();
+
+  /** The copies of migrations that a read has found to be gone. Their names are never reused. */
+  private final Set<String> droppedTables = new HashSet<>();
+
   private long eventCount;
   private long hash;
   private long pendingColdReadCount;
@@ -244,6 +250,12 @@ final class ShardConsumer {
             checker.addEvent(rowId, position, expected),
             transactionScheduledUs,
             receivedUs);
+    if (droppedTables.contains(rowId.table())) {
+      // Like a service, it takes the row from the event instead of repeating the failed read.
+      checker.releaseVersion(read.version());
+      recorder.recordLatency(kind.getTimer(), shard, read.scheduledUs(), receivedUs);
+      return;
+    }
     readRow(event, rowId)
         .whenComplete(
             (result, error) -> {
@@ -252,6 +264,7 @@ final class ShardConsumer {
                 if (!isMigratedTable(rowId, error)) {
                   recordFailure(kind.getTimer(), read.scheduledUs(), error);
                 } else {
+                  droppedTables.add(rowId.table());
                   recorder.recordLatency(
                       kind.getTimer(), shard, read.scheduledUs(), context.clock().getTimeUs());
                 }

@@ -23,7 +23,9 @@ public enum Traffic {
   CONTINUOUS_BATCHES,
   BULK_TRANSACTIONS,
   LONG_ALTER,
-  FREQUENT_DDL;
+  FREQUENT_DDL,
+  /** The jobs wait while their shard's throttle check says so. */
+  THROTTLED_JOBS;
 
   /** The parts that run unless others are selected. */
   public static final Set<Traffic> DEFAULTS = Set.copyOf(EnumSet.range(CASCADES, REPLAY));

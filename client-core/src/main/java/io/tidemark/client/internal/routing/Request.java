@@ -16,6 +16,7 @@ import io.tidemark.protocol.wire.MessageCodec;
 import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadRequest;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** An idempotent request with one result. Immutable. */
@@ -52,6 +53,32 @@ public interface Request<T> {
     @Override
     public @Nullable Token getToken(List<TableName> result) {
       return null;
+    }
+  }
+
+  /** Reads why batch jobs should wait, if they should. */
+  record CheckThrottle(int shard) implements Request<Optional<String>> {
+    @Override
+    public void writeTo(Connection connection, int id, int timeoutMs) {
+      if (connection.requireCapability(id, Capability.THROTTLE)) {
+        connection.sendMessage(new Message.CheckThrottle(id, shard));
+      }
+    }
+
+    @Override
+    public Optional<String> readResult(Connection connection, ByteBuf frame) {
+      String reason = ((Message.ThrottleResult) MessageCodec.readMessage(frame)).reason();
+      return reason.isEmpty() ? Optional.empty() : Optional.of(reason);
+    }
+
+    @Override
+    public @Nullable Token getToken(Optional<String> result) {
+      return null;
+    }
+
+    @Override
+    public boolean requiresPrimary() {
+      return true;
     }
   }
 

@@ -15,12 +15,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends one node set's requests, and retries, hedges and expires them. A request has no timer of
  * its own; {@link #processCalls} visits all of them. Confined to the client's event loop.
  */
 final class RequestDispatcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
+  private static final long LOG_INTERVAL_NS = MILLISECONDS.toNanos(60_000);
+
   // A node lags if it has not answered this long after another node answered the same request. Each
   // client draws its own threshold, so that a short stall moves only some of a replica's clients.
   private static final long MIN_LAG_THRESHOLD_NS = MILLISECONDS.toNanos(250);
@@ -46,6 +51,7 @@ final class RequestDispatcher {
 
   private int hedgeBudget = MAX_HEDGE_BUDGET;
   private long oldestCallAgeNs;
+  private long nextLogTimeNs = System.nanoTime();
 
   /**
    * The last call whose hedge won. Until its first node answers too, new requests avoid that node,
@@ -113,6 +119,16 @@ final class RequestDispatcher {
   private long advanceDeadlineClock(long nowNs) {
     deadlineClock.advanceTime(nowNs);
     return deadlineClock.getTimeNs();
+  }
+
+  private void logPrimaryUse(int shard, @Nullable TidemarkException lastError, long nowNs) {
+    if (nowNs - nextLogTimeNs >= 0) {
+      nextLogTimeNs = nowNs + LOG_INTERVAL_NS;
+      LOGGER.info(
+          "Reading from the primary of shard {}: {}",
+          shard,
+          lastError == null ? "no replica serves" : lastError.getMessage());
+    }
   }
 
   private int getStalledMask() {
@@ -191,6 +207,11 @@ final class RequestDispatcher {
       }
       if (isOverloadRetry() && !pending.getRetryBudget().tryStartRetry(nowNs)) {
         return;
+      }
+      if (node == nodes.getSelector().getPrimaryNode()
+          && !request.requiresPrimary()
+          && !request.mayBypassLag()) {
+        logPrimaryUse(shard, lastError, nowNs);
       }
       hedgeBudget -= isHedge ? HEDGE_COST : 0;
       inFlightMask |= 1 << node;

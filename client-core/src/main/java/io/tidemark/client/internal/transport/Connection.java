@@ -331,6 +331,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
         && type != FrameType.WAIT_RESULT
         && type != FrameType.PROBE_RESULT
         && type != FrameType.KEY_TABLES
+        && type != FrameType.THROTTLE_RESULT
         && type != FrameType.GROUP_RESULT) {
       handleMessage(MessageCodec.readMessage(frame));
       return;

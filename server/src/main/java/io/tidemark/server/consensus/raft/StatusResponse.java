@@ -51,6 +51,7 @@ record StatusResponse(
   private static final String QUARANTINE_RANK = "quarantine_rank";
   private static final String MAY_LACK_CHANGES = "may_lack_changes";
   private static final String CLONE_DUE = "clone_due";
+  private static final String OVERLOADED = "overloaded";
   private static final String ACCEPTS_LOSS = "accepts_loss";
   private static final String FORCED_TARGET = "forced_switchover_target";
   private static final String FORCED_TABLES = "forced_switchover_tables";
@@ -131,6 +132,7 @@ record StatusResponse(
     writer.accept(QUARANTINE_RANK, state.quarantineRank());
     writer.accept(MAY_LACK_CHANGES, state.mayLackChanges());
     writer.accept(CLONE_DUE, state.isCloneDue());
+    writer.accept(OVERLOADED, state.isOverloaded() ? "true" : null);
     writer.accept(ACCEPTS_LOSS, state.acceptsLoss());
     ForcedSwitchover switchover = state.forcedSwitchover();
     if (switchover != null) {
@@ -166,6 +168,7 @@ record StatusResponse(
         Math.toIntExact(getLong(attributes, QUARANTINE_RANK)),
         getBoolean(attributes, MAY_LACK_CHANGES),
         getBoolean(attributes, CLONE_DUE),
+        getBoolean(attributes, OVERLOADED),
         getBoolean(attributes, ACCEPTS_LOSS),
         decodeForcedSwitchover(attributes),
         demotion == null ? null : decodeDemotion(demotion),
