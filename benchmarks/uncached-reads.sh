@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: uncached-reads.sh CASE [BENCH_OPTION...]
+# Usage: uncached-reads.sh CASE
 # Measures one case of reads that miss the row cache on a temporary shard, and prints one line.
 #
 #   resume            20 of 60 consumers resume from offsets spread over the warm-up
@@ -10,17 +10,16 @@
 #   restart           a replica is killed and started; the line has the p99 of each second
 #   restart-gateway   the same for one of two gateways
 #
-# Environment: BASE_PORT (default 7300), WARMUP_SECONDS (30), and RATE (1458; 2916 for resume).
+# Environment: BASE_PORT (default 7300), WARMUP_SECONDS (30), and RATE (1458).
 set -euo pipefail
 
 case_name=${1:?CASE is missing}
-shift
 tidemark=$(dirname "$0")/../bin/tidemark
 base_port=${BASE_PORT:-7300}
-rate=1458 cache=4MiB buffer_pool=32M gateway_count=0 gateway_heap=96m
+cache=4MiB buffer_pool=32M gateway_count=0 gateway_heap=96m
 options=(--consumers 60 --duration 10s)
 case $case_name in
-  resume*) rate=2916 options+=(--resumed-consumers 20 --orders 200000) ;;&
+  resume*) options+=(--resumed-consumers 20 --orders 200000) ;;&
   resume-cached) cache=256MiB buffer_pool=1G ;;
   resume-gateway) gateway_count=1 ;;
   resume) ;;
@@ -87,7 +86,7 @@ jq --argjson count "$gateway_count" --argjson port "$((base_port + 21))" \
 warmup_seconds=${WARMUP_SECONDS:-30}
 inject_fault >&2 &
 "$tidemark" bench --client-config "$data_directory/bench-client.json" --json --key-skew 0 \
-  --workload single-row --rate "${RATE:-$rate}" --warmup "${warmup_seconds}s" "${options[@]}" "$@" \
+  --workload single-row --rate "${RATE:-1458}" --warmup "${warmup_seconds}s" "${options[@]}" \
   2>"$data_directory/bench.log" | jq -r --arg name "$case_name" '
   def latencies($title): select(.count > 0) | "\($title) \([.p50, .p99, .max] | map(round) | join("/"))";
   def rate($name): [.details.server_rates_per_s | to_entries[] | select(.key | startswith($name)).value] | add // 0 | round;

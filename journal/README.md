@@ -75,6 +75,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [The cost of applying and tracking transactions](decisions/replica-apply-cost.md)
 - [Role state machine](decisions/role-state-machine.md)
 - [The row cache](decisions/row-cache.md)
+- [Replays whose rows have left the cache](decisions/uncached-replays.md)
 - [One row encoding for events, the cache and SQL](decisions/row-encoding.md)
 - [Keys, cascades and tokens that identify the right rows](decisions/row-identity.md)
 - [Can the tests fail?](decisions/safety-removals.md)
