@@ -171,10 +171,10 @@ class SelectionIT {
         """
         [{"table": "shop.keyed", "where": {"tenant": [1, 2]}, "columns": ["status"]},
          {"table": "shop.keyless", "where": {"tenant": [1, 2]}, "columns": ["id"]}]""";
-    cluster.getCommitToken(client, 0);
+
     List<Long> keyedIds = new ArrayList<>();
     List<Long> keylessIds = new ArrayList<>();
-    StartPosition position = StartPosition.snapshot();
+    StartPosition position = StartPosition.snapshotAfter(cluster.getCommitToken(client, 0));
     for (int round = 0; position != null; round++) {
       try (Subscription subscription = subscribe(round, selection, position)) {
         List<ChangeEvent> rows = readSnapshotRows(subscription, 211);
@@ -199,13 +199,14 @@ class SelectionIT {
         0,
         "CREATE TABLE shop.busy " + COLUMNS,
         "INSERT shop.busy " + SERIES + " SELECT n, n % 7, 'NEW', 0, '' FROM series");
+
     String selection =
         "[{\"table\":\"shop.busy\",\"where\":{\"tenant\":[1,2]},\"changed\":[\"status\"]}]";
     try (Subscription subscription =
         client.subscribe(
             SubscriptionRequest.builder()
                 .select(Selection.parse(selection))
-                .from(StartPosition.snapshot())
+                .from(StartPosition.snapshotAfter(cluster.getCommitToken(client, 0)))
                 .bufferBytes(1)
                 .build())) {
       List<ChangeEvent> events = new ArrayList<>();
@@ -234,6 +235,7 @@ class SelectionIT {
   @Test
   void refusesAnInvalidSelectionAtTheStartByName() throws Exception {
     cluster.executeSql(0, "CREATE TABLE shop.quiet " + COLUMNS, "CREATE TABLE shop.heap (id INT)");
+    cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.heap", "0");
     Token token = cluster.getCommitToken(client, 0);
     Map<String, String> namesBySelection =
         Map.of(
@@ -349,6 +351,7 @@ class SelectionIT {
       }
     }
     String token = cluster.getCommitToken(client, 0).toString();
+    cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.items", "2");
     String body =
         "{\"token\":\"%s\",\"table\":\"shop.items\",\"keys\":[{\"id\":1}],\"columns\":%s}";
     assertThat(cluster.postJson("s0-a", "/v1/read", body.formatted(token, "[\"note\"]")).body())
@@ -409,8 +412,8 @@ class SelectionIT {
         0,
         "CREATE TABLE shop.`a b` (total DECIMAL(6,2), id INT UNSIGNED, PRIMARY KEY (id, total))",
         "CREATE TABLE shop.unkeyed (note TEXT)");
+    cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.unkeyed", "0");
     for (var replica : cluster.getReplicas(0)) {
-      cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.unkeyed", "0");
       HttpResponse<String> response =
           cluster.sendHttpRequest(cluster.newHttpRequest(replica.id(), "/v1/tables/shop.a%20b"));
       assertThat(Json.MAPPER.readTree(response.body()))
