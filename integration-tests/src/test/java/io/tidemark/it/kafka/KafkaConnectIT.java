@@ -48,6 +48,7 @@ class KafkaConnectIT {
       topic.prefix=routed
       tables=kafka_outbox_truncate.outbox
       snapshot.mode=never
+      require.tables=false
       transforms=router
       transforms.router.type=io.debezium.transforms.outbox.EventRouter
       """;
