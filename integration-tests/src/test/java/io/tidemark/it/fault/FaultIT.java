@@ -19,13 +19,18 @@ class FaultIT {
             "switchover",
             "partition-primary",
             "empty-disk-without-leader");
-    try (FaultCluster cluster = new FaultCluster(TestCluster.builder())) {
-      FaultRun.Result result =
+    try (FaultCluster cluster =
+        new FaultCluster(ArchiveCheck.enableArchive(TestCluster.builder()))) {
+      var run =
           new FaultRun(
-                  cluster,
-                  LoadSettings.createSmall(1, 100, 2, FaultRun.MAX_DURATION, 1),
-                  /* hasSchemaChanges= */ false)
-              .runScenarios(scenarios);
+              cluster,
+              LoadSettings.createSmall(1, 100, 2, FaultRun.MAX_DURATION, 1),
+              /* hasSchemaChanges= */ false);
+      run.enableArchiveCheck();
+
+      FaultRun.Result result = run.runScenarios(scenarios);
+
+      assertThat(result.counts()).containsKey("restored_tables");
 
       assertThat(result.outcomes().get(0).isFailover()).isTrue();
       assertThat(result.verdict().promises())
