@@ -39,6 +39,11 @@ The figures are the most and fewest streams on a gateway, for single seeds.
 **A wrong guess:** that a standby can show within 8 s that it is as fast. It needs seven samples, and three standbys share one probe a second, so the exchange removed it first.
 The two changes of the second column were not measured separately. In the steady state a consumer reconnects about once a minute.
 
+## Faults
+
+The campaign's profile `pools` did not reach its first fault on four cores at 200 tx/s, so it ran at 30 tx/s. Seven faults gave no wrong answer, but with all gateways frozen, consumers reached the replicas
+only after 5.7 s: the 2 s of the fallback began after the 3 s in which a silent server still counts as slow. They now begin when no gateway responds.
+
 ## Open
 
 - Only streams show that gateways refuse a shard. A client that only reads stays on gateways that respond but are all cut off from it.

@@ -120,14 +120,16 @@ final class ShardRoute {
       isServed |= stream.isServed();
       isRefused |= stream.isRefused();
     }
+    NodeSelector selector = gateways.nodes.getSelector();
     if (needsNodes) {
       fallBack();
     } else if (isServed && gateways.hasActiveServer()) {
       hasPoolServed = true;
       failureStartNs = NO_FAILURE;
-    } else if (isRefused || !gateways.nodes.getSelector().hasReplica(0)) {
+    } else if (isRefused || !(gateways.hasActiveServer() || selector.hasPendingFirstConnect())) {
       failureStartNs = Math.min(failureStartNs, clock.getTimeNs());
-      boolean isImmediate = mode == Mode.DISCOVERED && !hasPoolServed;
+      boolean isMerelySilent = !isRefused && selector.hasReplica(0);
+      boolean isImmediate = mode == Mode.DISCOVERED && !hasPoolServed && !isMerelySilent;
       if (isImmediate || clock.getTimeNs() - failureStartNs >= FALLBACK_DELAY_NS) {
         fallBack();
       }
