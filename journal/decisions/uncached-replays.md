@@ -69,6 +69,11 @@ Single runs on 4 cores of a busy machine: 500 tx/s, 12 of 16 consumers resumed a
 
 With held rows, the index alone answers nine of ten former misses. A read from the log cost about 22 µs in the keys-only run, from cold code.
 
+## Large data
+
+One run each on the 4 busy cores, at only 100 tx/s. With 760,000 rows and a buffer pool of 32 MiB (`large-failover`), the longest commit across a killed primary took 545 ms.
+Outside the failover's three seconds, each second's read-back p99 was 30 to 60 ms, against 91 to 350 ms with 40,000 rows (`small`). The peak rate is unmeasured.
+
 ## Wrong guesses
 
 - That 6 cores carry three nodes, their MySQL servers and 60 consumers at twice the peak rate. Even the cached case fell behind.
