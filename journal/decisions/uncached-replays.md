@@ -72,7 +72,7 @@ With held rows, the index alone answers nine of ten former misses. A read from t
 ## Large data
 
 One run each on the 4 busy cores, at only 100 tx/s. With 760,000 rows and a buffer pool of 32 MiB (`large-failover`), the longest commit across a killed primary took 545 ms.
-Outside the failover's three seconds, each second's read-back p99 was 30 to 60 ms, against 91 to 350 ms with 40,000 rows (`small`). The peak rate is unmeasured.
+Outside the failover's three seconds, each second's read-back p99 was 30 to 60 ms, against 91 to 350 ms with 40,000 rows (`small`). So the machine's other load decided that comparison. The peak rate is unmeasured.
 
 ## Wrong guesses
 
