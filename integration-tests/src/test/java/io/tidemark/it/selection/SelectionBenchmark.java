@@ -65,7 +65,8 @@ class SelectionBenchmark {
   @Test
   void measureConsumers(@TempDir Path certificateDirectory) throws Exception {
     Process gateway = null;
-    try (TestCluster started = TestCluster.start(1)) {
+    try (TestCluster started =
+        TestCluster.builder().setting("role.slow_primary_timeout", "0s").start()) {
       cluster = started;
       config = cluster.getClientConfig();
       cluster.executeSql(
