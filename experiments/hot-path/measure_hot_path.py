@@ -18,6 +18,7 @@ from pathlib import Path
 SOURCES = Path(__file__).parent
 NODE_PORT = 10500
 GATEWAY_PORT = 10600
+ZGC = "-XX:+UseZGC -Xlog:disable"
 COMMON_OPTIONS = [
     "-XX:ActiveProcessorCount=4",
     "--enable-native-access=ALL-UNNAMED",
@@ -124,7 +125,8 @@ def measure(options: argparse.Namespace, processes: list[subprocess.Popen[str]])
     )
     read_line(consumer)
     done = threading.Event()
-    for pid in {"": [], "gateways": gateways, "consumer": [consumer.pid]}[options.pause]:
+    pids_by_name: dict[str, list[int]] = {"gateways": gateways, "consumer": [consumer.pid]}
+    for pid in pids_by_name.get(options.pause, []):
         arguments = (pid, options.pause_ms, options.pause_share, done)
         threading.Thread(target=pause_randomly, args=arguments).start()
     first = read_counters([consumer.pid]) + read_counters(gateways) + read_traffic()
@@ -150,9 +152,9 @@ def main() -> None:
     parser.add_argument("libraries", type=Path, help="the lib directory of the measured build")
     parser.add_argument("--node-libraries", type=Path, required=True, help="that of 8d554c12")
     parser.add_argument("--directory", type=Path, required=True)
-    parser.add_argument("--java", default="java")
-    parser.add_argument("--gateway-options", default="-XX:+UseG1GC -XX:MaxGCPauseMillis=10")
-    parser.add_argument("--consumer-options", default="-XX:+UseParallelGC -Xmn1200m")
+    parser.add_argument("--java", default="java", help="25 or later for the default options")
+    parser.add_argument("--gateway-options", default=f"{ZGC} -XX:ZCollectionIntervalMinor=4")
+    parser.add_argument("--consumer-options", default=f"{ZGC} -XX:ZCollectionIntervalMinor=1")
     parser.add_argument("--profiler", help="a native agent for gateways and consumers")
     parser.add_argument("--command", help="runs during the measurement, with $CONSUMER, $GATEWAY")
     parser.add_argument("--pause", choices=("gateways", "consumer"), default="")

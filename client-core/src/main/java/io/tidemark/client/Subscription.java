@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.client.internal.routing.StreamSink;
+import io.tidemark.client.internal.transport.RoundRobinQueue;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;

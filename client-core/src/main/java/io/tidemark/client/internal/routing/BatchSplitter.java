@@ -4,8 +4,8 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Operation;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /**
@@ -16,14 +16,18 @@ import java.util.concurrent.Executor;
 public final class BatchSplitter {
   private static final int QUANTUM = StreamSink.QUANTUM_EVENT_COUNT;
 
-  private record QueuedBatch(EventBatch batch, Runnable onConsumed) {}
+  private record QueuedBatch(EventBatch batch, Runnable onConsumed, Runnable onDelivered) {
+    QueuedBatch(EventBatch batch, Runnable onConsumed) {
+      this(batch, onConsumed, () -> {});
+    }
+  }
 
   private final StreamSink subscription;
   private final Executor nextIteration;
   private final boolean hasOtherShards;
 
   /** Bounded by flow control. {@link #deliverQuantum} is scheduled while it is not empty. */
-  private final Queue<QueuedBatch> pendingParts = new ArrayDeque<>();
+  private final Deque<QueuedBatch> pendingParts = new ArrayDeque<>();
 
   /** Creates a splitter; {@code nextIteration} runs a task after the next poll of the sockets. */
   public BatchSplitter(StreamSink subscription, Executor nextIteration) {
@@ -61,6 +65,16 @@ public final class BatchSplitter {
     }
   }
 
+  boolean hasPendingParts() {
+    return !pendingParts.isEmpty();
+  }
+
+  /** Runs {@code task} once the last added batch, which must have pending parts, is delivered. */
+  void runAfterParts(Runnable task) {
+    QueuedBatch last = pendingParts.removeLast();
+    pendingParts.add(new QueuedBatch(last.batch(), last.onConsumed(), task));
+  }
+
   /** Delivers all pending parts at once, so that they precede a failure. */
   public void flush() {
     deliverParts(Long.MAX_VALUE);
@@ -79,6 +93,7 @@ public final class BatchSplitter {
       QueuedBatch part = pendingParts.remove();
       eventCount += part.batch().events().size();
       subscription.addBatch(part.batch(), part.onConsumed());
+      part.onDelivered().run();
     }
   }
 }

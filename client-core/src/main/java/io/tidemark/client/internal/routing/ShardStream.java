@@ -255,6 +255,11 @@ final class ShardStream {
     isDelivering = true;
     splitter.addBatch(batch, () -> recordConsumed(frameBytes));
     isDelivering = false;
+    if (splitter.hasPendingParts()) {
+      int eventCount = batch.events().size();
+      source.getConnection().addUndeliveredEvents(eventCount);
+      splitter.runAfterParts(() -> source.getConnection().addUndeliveredEvents(-eventCount));
+    }
   }
 
   /** Subscribes at the selected node unless the stream is already there or must wait. */
@@ -315,6 +320,11 @@ final class ShardStream {
     long nowNs = clock.getTimeNs();
     if (first == null || !isConfirmed) {
       return true;
+    }
+    if (first.getConnection().hasEventBacklog()) {
+      // The client itself is behind, which more events would worsen.
+      nextSecondSourceNs = Math.max(nextSecondSourceNs, nowNs + BACKLOG_RETENTION_NS);
+      return false;
     }
     if (nowNs != lastTickNs) {
       long position = secondSource == null ? 0 : secondSource.getPosition();

@@ -67,6 +67,10 @@ final class StreamSource implements Connection.Exchange {
     return position;
   }
 
+  Connection getConnection() {
+    return connection;
+  }
+
   boolean isSilentFor(long durationNs) {
     return clock.hasElapsed(lastBatchNs, durationNs);
   }

@@ -33,6 +33,7 @@ import io.tidemark.protocol.wire.Zstandard;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -82,6 +83,8 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   private final Message.Hello hello;
   private final Listener listener;
   private final ExchangeTable exchanges = new ExchangeTable();
+  private final EventBacklog backlog =
+      new EventBacklog(exchanges::getExchangeCount, this::handleFrame, this::scheduleTask);
   private final ReadBatchWriter readBatch = new ReadBatchWriter();
   private final IntObjectMap<Token> historyTokensByShard = new IntObjectHashMap<>();
   private final LongObjectHashMap<TableSchema> schemas = new LongObjectHashMap<>();
@@ -163,6 +166,16 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
               }
             });
     return false;
+  }
+
+  /** Returns whether received events wait for the results of earlier reads. */
+  public boolean hasEventBacklog() {
+    return !backlog.isEmpty();
+  }
+
+  /** Changes the number of this connection's events that the consumer has yet to be given. */
+  public void addUndeliveredEvents(int eventCount) {
+    backlog.addUndeliveredEvents(eventCount);
   }
 
   public boolean isClosed() {
@@ -256,6 +269,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
       return;
     }
     closed = true;
+    backlog.discardFrames();
     if (context != null) {
       context.close();
     }
@@ -285,7 +299,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
       }
       ByteBuf frame;
       while (!closed && (frame = assembler.readFrame(input, refusalListener)) != null) {
-        handleFrame(frame);
+        receiveFrame(frame);
       }
     } finally {
       input.release();
@@ -313,6 +327,43 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
   private Token selectHistory(Token requestToken) {
     Token noticed = historyTokensByShard.get(requestToken.shard());
     return noticed != null && noticed.isAfter(requestToken) ? noticed : requestToken;
+  }
+
+  /** Results overtake the backlog of events. Frames that can concern a subscription do not. */
+  private void receiveFrame(ByteBuf frame) {
+    byte type = Frames.getType(frame, 0);
+    boolean hasEvents = type == FrameType.EVENTS || type == FrameType.COMPRESSED_EVENTS;
+    // The allocator counts a large frame only until the next one is read.
+    if (hasEvents && frame.readableBytes() < CompressedEventsCodec.MAX_EXPANDED_BYTES) {
+      backlog.addFrame(frame);
+      return;
+    }
+    if (hasEvents
+        || type == FrameType.ERROR
+        || type == FrameType.SCHEMA
+        || type == FrameType.EFFECTS) {
+      backlog.flushFrames();
+    }
+    if (!closed) {
+      handleFrame(frame);
+    }
+  }
+
+  private void scheduleTask(Runnable task) {
+    if (!closed) {
+      Objects.requireNonNull(context)
+          .executor()
+          .schedule(() -> runOrClose(task), 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** Treats a failure like one in {@link #channelRead}. */
+  private void runOrClose(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      closeAsUnavailable(e.toString());
+    }
   }
 
   private void handleFrame(ByteBuf frame) {
@@ -421,6 +472,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Sc
       throw error;
     }
     if (type == FrameType.EVENTS) {
+      backlog.flushFrames();
       sendMessage(new Message.Cancel(id));
     }
     failExchange(id, error);

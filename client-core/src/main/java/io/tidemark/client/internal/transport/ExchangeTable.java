@@ -30,6 +30,10 @@ final class ExchangeTable {
     return lastId;
   }
 
+  int getExchangeCount() {
+    return exchangeCount;
+  }
+
   Connection.@Nullable Exchange findExchange(int id) {
     return ids[getSlot(id)] == id ? exchanges[getSlot(id)] : null;
   }

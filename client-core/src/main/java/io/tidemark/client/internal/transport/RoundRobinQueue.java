@@ -1,4 +1,4 @@
-package io.tidemark.client;
+package io.tidemark.client.internal.transport;
 
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayDeque;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One FIFO queue per shard, served round-robin, so that a shard's backlog delays another shard's
  * next item by at most one quantum and one item. Callers bound its size. Not thread-safe.
  */
-final class RoundRobinQueue<T> {
+public final class RoundRobinQueue<T> {
   private final int quantum;
   private final ToIntFunction<T> costFunction;
   private final IntObjectHashMap<Queue<T>> queuesByShard = new IntObjectHashMap<>();
@@ -21,12 +21,12 @@ final class RoundRobinQueue<T> {
   private int servedCost;
 
   /** Creates a queue that moves to the next shard after items whose costs reach {@code quantum}. */
-  RoundRobinQueue(int quantum, ToIntFunction<T> costFunction) {
+  public RoundRobinQueue(int quantum, ToIntFunction<T> costFunction) {
     this.quantum = quantum;
     this.costFunction = costFunction;
   }
 
-  void add(int shard, T item) {
+  public void add(int shard, T item) {
     Queue<T> queue = queuesByShard.get(shard);
     if (queue == null) {
       queue = new ArrayDeque<>();
@@ -38,7 +38,7 @@ final class RoundRobinQueue<T> {
     queue.add(item);
   }
 
-  @Nullable T poll() {
+  public @Nullable T poll() {
     Queue<T> queue = activeQueues.peek();
     if (queue == null) {
       return null;
@@ -55,16 +55,16 @@ final class RoundRobinQueue<T> {
     return item;
   }
 
-  boolean hasItems(int shard) {
+  public boolean hasItems(int shard) {
     Queue<T> queue = queuesByShard.get(shard);
     return queue != null && !queue.isEmpty();
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return activeQueues.isEmpty();
   }
 
-  void clear() {
+  public void clear() {
     queuesByShard.clear();
     activeQueues.clear();
     servedCost = 0;
