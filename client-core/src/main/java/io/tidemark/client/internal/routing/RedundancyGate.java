@@ -15,7 +15,7 @@ final class RedundancyGate {
   /** The event loop is saturated if its ticks are late for half of this time. */
   private static final long WINDOW_NS = SECONDS.toNanos(2);
 
-  private static final long MIN_SUSPENSION_NS = SECONDS.toNanos(30);
+  private static final long MIN_SUSPENSION_NS = SECONDS.toNanos(4);
   private static final long MAX_SUSPENSION_NS = MINUTES.toNanos(32);
 
   private int backlogSampleCount;
