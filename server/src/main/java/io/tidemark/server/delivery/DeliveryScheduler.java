@@ -34,11 +34,13 @@ public final class DeliveryScheduler {
     this.sources = new ArrayList<>(sources);
     this.pacing = pacing;
     this.queue = new DeliveryQueue(pacing, threadCount, new QueueEventLoop());
+    queue.setShardCount(sources.size());
   }
 
   /** Also polls the sinks when {@code source} has new events. */
   public void addSource(EventSource source) {
     sources.add(source);
+    queue.setShardCount(sources.size());
     if (heartbeatTimer != null) {
       source.addListener(sourceListener);
     }

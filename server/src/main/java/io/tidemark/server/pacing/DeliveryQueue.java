@@ -70,6 +70,7 @@ public final class DeliveryQueue {
   private long nextPollTimeNs;
   private double pollCostNs = INITIAL_POLL_COST_NS;
   private double activeFraction = 1;
+  private int shardCount = 1;
 
   /** Creates the queue of one of a listener's {@code threadCount} threads. */
   public DeliveryQueue(PacingController controller, int threadCount, EventLoop eventLoop) {
@@ -78,6 +79,11 @@ public final class DeliveryQueue {
     this.eventLoop = eventLoop;
     wakeUpTimeNs = controller.getTimeNs();
     nextPollTimeNs = wakeUpTimeNs;
+  }
+
+  /** Sets the number of shards. A delivery costs both sides a frame for each. */
+  public void setShardCount(int value) {
+    shardCount = Math.max(1, value);
   }
 
   /** Adds {@code sink}, whose owner must poll it once after this call. */
@@ -165,7 +171,7 @@ public final class DeliveryQueue {
     long linkIntervalNs = controller.getLinkIntervalNs(nowNs);
     double roundCostNs = pollCostNs * entries.size() * threadCount;
     intervalNs =
-        Math.max(linkIntervalNs, controller.computeLocalIntervalNs(activeFraction, roundCostNs));
+        Math.max(linkIntervalNs, controller.computeLocalIntervalNs(activeFraction * shardCount, roundCostNs));
     spacingNs = (long) (SPREAD_FRACTION * linkIntervalNs / Math.max(1, entries.size()));
     // Events arrive in groups. Waiting for one makes a burst, which a loaded link cannot afford.
     leadTimeNs =

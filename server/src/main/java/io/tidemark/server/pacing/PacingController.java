@@ -93,11 +93,11 @@ public final class PacingController {
   /**
    * Returns one thread's interval if the link is not the limit.
    *
-   * @param activeFraction the fraction of the thread's polls that find events
+   * @param framesPerPoll the fraction of the thread's polls that find events, times the shards
    * @param roundCostNs the time that the listener's threads need to poll each of their sinks once
    */
-  long computeLocalIntervalNs(double activeFraction, double roundCostNs) {
-    double fanOut = Math.min(1, sinkCount.get() * activeFraction / TARGET_SINK_COUNT);
+  long computeLocalIntervalNs(double framesPerPoll, double roundCostNs) {
+    double fanOut = Math.min(1, sinkCount.get() * framesPerPoll / TARGET_SINK_COUNT);
     double fanOutIntervalNs = targetIntervalNs * Math.sqrt(fanOut);
     long cpuIntervalNs = Math.min(MAX_CPU_INTERVAL_NS, (long) (roundCostNs / sendCores));
     long intervalNs = Math.min(maxIntervalNs, Math.max((long) fanOutIntervalNs, cpuIntervalNs));
