@@ -102,7 +102,8 @@ def measure(options: argparse.Namespace, processes: list[subprocess.Popen[str]])
 
     nodes = start_java(
         "nodes", options.node_libraries, "-Xms2g", "-Xmn1500m", "-XX:+UseParallelGC",
-        "io.tidemark.server.gateway.SyntheticNodes", directory, NODE_PORT, options.shards, 1458,
+        "io.tidemark.server.gateway.SyntheticNodes", directory, NODE_PORT, options.shards,
+        options.rate,
     )
     read_line(nodes)
     gateways = [
@@ -120,7 +121,7 @@ def measure(options: argparse.Namespace, processes: list[subprocess.Popen[str]])
     consumer = start_java(
         "consumer", options.libraries, "-Xms2g", "-XX:+AlwaysPreTouch",
         *options.consumer_options.split(), "io.tidemark.testkit.load.CheckedConsumers",
-        directory / "client.json", options.consumers, -(-options.consumers // 3),
+        directory / "client.json", options.consumers, options.threads,
         options.warmup, options.duration,
     )
     read_line(consumer)
@@ -161,6 +162,7 @@ def main() -> None:
     parser.add_argument("--pause-share", type=float, default=0.05)
     parser.add_argument("--listed-gateways", type=int, choices=(1, 2), default=2)
     defaults = {"shards": 16, "consumers": 3, "warmup": 20, "duration": 10, "pause-ms": 50}
+    defaults |= {"threads": 1, "rate": 1458}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()

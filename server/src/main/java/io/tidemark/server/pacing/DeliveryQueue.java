@@ -171,7 +171,9 @@ public final class DeliveryQueue {
     long linkIntervalNs = controller.getLinkIntervalNs(nowNs);
     double roundCostNs = pollCostNs * entries.size() * threadCount;
     intervalNs =
-        Math.max(linkIntervalNs, controller.computeLocalIntervalNs(activeFraction * shardCount, roundCostNs));
+        Math.max(
+            linkIntervalNs,
+            controller.computeLocalIntervalNs(activeFraction * shardCount, roundCostNs));
     spacingNs = (long) (SPREAD_FRACTION * linkIntervalNs / Math.max(1, entries.size()));
     // Events arrive in groups. Waiting for one makes a burst, which a loaded link cannot afford.
     leadTimeNs =

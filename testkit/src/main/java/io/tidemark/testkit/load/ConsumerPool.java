@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConsumerPool implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final int MIN_SHARDS_PER_CLIENT = 16;
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
   private final RunContext context;
@@ -60,7 +61,12 @@ final class ConsumerPool implements AutoCloseable {
               config, context.schema(), startTokens, subscriptionFailure::completeExceptionally);
     }
     List<Recorder> recorders = new ArrayList<>();
-    for (int consumerIndex : assignment.consumerIndexes()) {
+    int clientCount = countClientsPerConsumer(assignment, threadCount);
+    for (int clientIndex = 0;
+        clientIndex < clientCount * assignment.consumerIndexes().size();
+        clientIndex++) {
+      int consumerIndex = assignment.consumerIndexes().get(clientIndex / clientCount);
+      int rangeIndex = clientIndex % clientCount;
       int threadIndex = clients.size() % threadCount;
       if (threadIndex == eventLoops.size()) {
         eventLoops.add(new EventLoops(1));
@@ -77,6 +83,7 @@ final class ConsumerPool implements AutoCloseable {
           new ConsumerStarter(consumerIndex, threadIndex, client, recorders.get(threadIndex));
       var tokensBySelection =
           startTokens.stream()
+              .filter(token -> token.shard() * clientCount / startTokens.size() == rangeIndex)
               .collect(
                   Collectors.groupingBy(
                       token ->
@@ -237,6 +244,15 @@ final class ConsumerPool implements AutoCloseable {
         subscriptionFailure.completeExceptionally(e);
       }
     }
+  }
+
+  /** A client runs on one thread, so a consumer uses spare threads through a client per range. */
+  private int countClientsPerConsumer(Assignment assignment, int threadCount) {
+    int threadsPerConsumer = threadCount / Math.max(1, assignment.consumerIndexes().size());
+    int rangeCount = assignment.startTokens().size() / MIN_SHARDS_PER_CLIENT;
+    return context.settings().consumerApi() == ConsumerApi.SUBSCRIPTION
+        ? Math.max(1, Math.min(threadsPerConsumer, rangeCount))
+        : 1;
   }
 
   private SubscriptionRequest createRequest(ShardConsumer.Selection selection, List<Token> tokens) {

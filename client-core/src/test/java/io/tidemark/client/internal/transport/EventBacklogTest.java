@@ -21,7 +21,8 @@ class EventBacklogTest {
   private final int[] addedCounts = new int[3];
   private final int[] handledCounts = new int[3];
   private int requestCount = MAX_PENDING_COUNT;
-  private final EventBacklog backlog = new EventBacklog(() -> requestCount, this::handleFrame, tasks::add);
+  private final EventBacklog backlog =
+      new EventBacklog(() -> requestCount, this::handleFrame, tasks::add);
 
   @Test
   void framesAreHandledAtOnceWhileFewRequestsAreUnanswered() {
