@@ -12,6 +12,8 @@ import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.Key;
+import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.ConfigValue;
 import io.tidemark.server.config.NodeSpec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -200,11 +203,15 @@ class BackupIT {
     source.start();
     String replicaId = source.getReplicas(0).get(0).id();
     Path configFile = source.getLocalCluster().getDirectory().getConfigFile();
-    Path slowConfigFile =
-        Files.writeString(
-            configFile.resolveSibling("slow-clone.yaml"),
-            Files.readString(configFile)
-                .replace("settings: {}", "settings: {storage: {clone_bytes_per_second: 4MiB}}"));
+    Path slowConfigFile = configFile.resolveSibling("slow-clone.yaml");
+    ClusterConfig config = source.getConfig();
+    new ClusterConfig(
+            config.credentialsDirectory(),
+            config.markerDirectory(),
+            config.mysqlOptions(),
+            ConfigValue.of(Map.of("storage", Map.of("clone_bytes_per_second", "4MiB"))),
+            config.shards())
+        .save(slowConfigFile);
     Path directory = backupsDirectory.resolve("quarantined");
     Path errorFile = backupsDirectory.resolve("quarantined.log");
     Process process =
