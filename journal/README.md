@@ -40,6 +40,8 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Gaps in the fence and in GTID recovery](decisions/fencing-gaps.md)
 - [Separate machines, and direct connections against gateways](decisions/fleet.md)
 - [Flow control, clones and a stalled disk](decisions/flow-control.md)
+- [Commits through a lost zone, slow replicas and restarts](decisions/lost-zone.md)
+- [Primaries return to their zones](decisions/primary-placement.md)
 - [Flush pacing](decisions/flush-pacing.md)
 - [Pacing by the link's delay](decisions/link-pacing.md)
 - [Packets, rounds and CPU of a commit](decisions/commit-path.md)

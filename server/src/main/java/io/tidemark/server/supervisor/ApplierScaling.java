@@ -33,8 +33,19 @@ final class ApplierScaling {
 
   private static final double DISK_BOUND_READS_PER_TRANSACTION = 0.25;
 
-  /** The counters of a replica at one time. */
-  record Sample(long timeNs, long durablePosition, long visiblePosition, long pageReadCount) {
+  /**
+   * Workers commit in order, so they all wait whenever the host withholds the core of one. Without
+   * disk reads they start only above this run share. See journal/decisions/lost-zone.md.
+   */
+  private static final double MIN_START_RUN_SHARE = 0.85;
+
+  private static final double MIN_WORKER_RUN_SHARE = 0.75;
+
+  /** The weight of each sample in the moving average of the run share. */
+  private static final double RUN_SHARE_WEIGHT = 0.3;
+
+  /** The counters of a replica at one time, and the share of time for which its machine runs. */
+  record Sample(long timeNs, long durablePosition, long visiblePosition, long pageReadCount, double runShare) {
     long getBacklogCount() {
       return durablePosition - visiblePosition;
     }
@@ -62,6 +73,7 @@ final class ApplierScaling {
   private @Nullable Sample previous;
   private @Nullable Sample periodStart;
   private boolean hasBacklog;
+  private double meanRunShare = 1;
 
   /** The single thread's rate before this class last started workers, or 0 if it never did. */
   private double singleThreadRate;
@@ -77,6 +89,7 @@ final class ApplierScaling {
 
   /** Returns the worker count to use from now on. A count that the user configured is kept. */
   int chooseWorkerCount(int workerCount, Sample current) {
+    meanRunShare += RUN_SHARE_WEIGHT * (current.runShare() - meanRunShare);
     Period period = extendPeriod(current);
     if (period == null || (workerCount > 0 && singleThreadRate == 0)) {
       return workerCount;
@@ -116,9 +129,9 @@ final class ApplierScaling {
     }
     boolean isBacklogEnding = period.end().getBacklogCount() < period.start().getBacklogCount() / 2;
     boolean mayWorkersBeFaster =
-        slowWorkerRate == 0
-            || (!includesRestart && period.getRate() < slowWorkerRate)
-            || period.isDiskBound();
+        period.isDiskBound()
+            || (meanRunShare >= MIN_START_RUN_SHARE
+                && (slowWorkerRate == 0 || (!includesRestart && period.getRate() < slowWorkerRate)));
     if (period.getSeconds() < START_SECONDS
         || period.getAppliedCount() <= 0
         || isBacklogEnding
@@ -137,6 +150,9 @@ final class ApplierScaling {
     }
     if (period.isDiskBound()) {
       return period.getSeconds() >= START_SECONDS ? DISK_BOUND_WORKER_COUNT : workerCount;
+    }
+    if (meanRunShare < MIN_WORKER_RUN_SHARE) {
+      return 0;
     }
     if (period.getSeconds() < COMPARISON_SECONDS
         || period.getRate() >= MIN_WORKER_RATE_SHARE * singleThreadRate) {

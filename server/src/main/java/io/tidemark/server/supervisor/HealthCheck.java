@@ -1,5 +1,7 @@
 package io.tidemark.server.supervisor;
 
+import io.tidemark.server.consensus.MachineHealth;
+import io.tidemark.server.consensus.LocalMemberState;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.ApplierMonitor;
 import io.tidemark.mysql.control.MysqlAdmin;
@@ -29,6 +31,7 @@ final class HealthCheck {
   private final ApplierMonitor applier;
   private final MysqlDataDirectory directory;
   private final Watermarks watermarks;
+  private final LocalMemberState localState;
   private final Duration timeout;
   private final ApplierScaling scaling = new ApplierScaling();
   private long lastFullCheckNs = System.nanoTime();
@@ -43,7 +46,9 @@ final class HealthCheck {
       ApplierMonitor applier,
       MysqlDataDirectory directory,
       Watermarks watermarks,
+      LocalMemberState localState,
       Duration timeout) {
+    this.localState = localState;
     this.session = session;
     this.directory = directory;
     this.watermarks = watermarks;
@@ -125,16 +130,17 @@ final class HealthCheck {
       return;
     }
     lastScalingSampleNs = nowNs;
+    MachineHealth health = localState.getState().health();
     ApplierScaling.Sample sample =
         new ApplierScaling.Sample(
-            nowNs, watermarks.durable().get(), lastVisiblePosition, applier.readPageReadCount());
+            nowNs, watermarks.durable().get(), lastVisiblePosition, applier.readPageReadCount(), health == null ? 1 : health.runShare());
     // One worker, the minimum of MySQL 9.3, counts as single-threaded.
     int reportedCount = applier.readWorkerCount();
     int workerCount = reportedCount == 1 ? 0 : reportedCount;
     int newCount = scaling.chooseWorkerCount(workerCount, sample);
     if (newCount != workerCount) {
       LOGGER.info(
-          "Setting replica_parallel_workers to {} for the current rate of disk reads", newCount);
+          "Setting replica_parallel_workers to {} for the backlog, disk reads and run share", newCount);
       new MysqlAdmin(session).setApplierWorkerCount(newCount);
     }
   }

@@ -11,9 +11,10 @@ class ApplierScalingTest {
   private static final int MAX_SECONDS = 1000;
 
   private final ApplierScaling scaling = new ApplierScaling();
-  private ApplierScaling.Sample sample = new ApplierScaling.Sample(0, 0, 0, 0);
+  private ApplierScaling.Sample sample = new ApplierScaling.Sample(0, 0, 0, 0, 1);
   private int workerCount;
   private int readsPerTransaction;
+  private double runShare = 1;
 
   @Test
   void keepsWorkersThroughSlowSamplesWhileTheBacklogGrows() {
@@ -77,6 +78,18 @@ class ApplierScalingTest {
   }
 
   @Test
+  void usesWorkersOnlyForDiskReadsWhileTheHostWithholdsCores() {
+    startWorkers(1000);
+    runShare = 0.5;
+    assertThat(countSecondsUntilChange(1000, 6000)).isLessThanOrEqualTo(3);
+    assertThat(countSecondsUntilChange(1000, 6000)).isEqualTo(MAX_SECONDS);
+
+    readsPerTransaction = 1;
+    countSecondsUntilChange(1000, 6000);
+    assertThat(workerCount).isEqualTo(DISK_BOUND_WORKER_COUNT);
+  }
+
+  @Test
   void keepsAConfiguredWorkerCount() {
     workerCount = 7;
     assertThat(countSecondsUntilChange(6000, 3000)).isEqualTo(MAX_SECONDS);
@@ -105,7 +118,7 @@ class ApplierScalingTest {
             sample.timeNs() + 1_000_000_000,
             visiblePosition + backlogCount,
             visiblePosition,
-            sample.pageReadCount() + appliedCount * readsPerTransaction);
+            sample.pageReadCount() + appliedCount * readsPerTransaction, runShare);
     workerCount = scaling.chooseWorkerCount(workerCount, sample);
     return workerCount;
   }
