@@ -21,6 +21,8 @@ enum FaultProfile {
   /** Every second consumer discovers registered gateways. */
   POOLS,
   ARCHIVE,
+  /** Primaries return to their zones after 1 s. */
+  ZONES,
   /** Each shard has an observer at a round trip of 80 ms. */
   OBSERVERS;
   private static final int SHARD_COUNT = 2;
@@ -43,6 +45,9 @@ enum FaultProfile {
       return new ArrayList<>(
           Stream.concat(ClientScenarios.listPoolFaults().stream(), Scenarios.listAll().stream())
               .toList());
+    }
+    if (this == ZONES) {
+      return ZoneScenarios.listAll();
     }
     if (this == OBSERVERS) {
       return new ArrayList<>(
@@ -69,6 +74,8 @@ enum FaultProfile {
       case PRODUCTION -> 10;
       // A shard's third handover waits a minute, and its fourth two.
       case SLOW -> 3;
+      // Each move doubles the wait for the next.
+      case ZONES -> 5;
       default -> 20;
     };
   }
@@ -137,7 +144,7 @@ enum FaultProfile {
   }
 
   private boolean hasExtendedChecks() {
-    return this != NODES && this != SLOW && this != POOLS && this != OBSERVERS && this != ARCHIVE;
+    return !Set.of(NODES, SLOW, POOLS, ZONES, OBSERVERS, ARCHIVE).contains(this);
   }
 
   private TestCluster.Builder createBuilder() {
@@ -158,6 +165,9 @@ enum FaultProfile {
     }
     if (this == ARCHIVE) {
       ArchiveCheck.enableArchive(builder);
+    }
+    if (this == ZONES) {
+      builder.setting("placement.balance_after", "1s").setting("role.slow_primary_timeout", "0s");
     }
     return this == EVICTION ? builder.setting("read.cache_bytes", "16KiB") : builder;
   }
