@@ -21,7 +21,7 @@ enum FaultProfile {
   /** Every second consumer discovers registered gateways. */
   POOLS,
   ARCHIVE,
-  /** Primaries return to their zones after 1 s. */
+  /** One shard, whose primary returns to its preferred zone after 1 s. */
   ZONES,
   /** Each shard has an observer at a round trip of 80 ms. */
   OBSERVERS;
@@ -143,6 +143,10 @@ enum FaultProfile {
     }
   }
 
+  private int getShardCount() {
+    return this == ZONES ? 1 : SHARD_COUNT;
+  }
+
   private boolean hasExtendedChecks() {
     return !Set.of(NODES, SLOW, POOLS, ZONES, OBSERVERS, ARCHIVE).contains(this);
   }
@@ -152,7 +156,7 @@ enum FaultProfile {
     // The log retains a few minutes, so later faults also meet snapshots and clones.
     TestCluster.Builder builder =
         TestCluster.builder()
-            .shardCount(SHARD_COUNT)
+            .shardCount(getShardCount())
             .setting("consensus.segment_bytes", 2 * scale + "MiB")
             .setting("consensus.retention_bytes", 48 * scale + "MiB")
             .mysqlOption("innodb_redo_log_capacity", 32 * scale + "M")
@@ -167,7 +171,10 @@ enum FaultProfile {
       ArchiveCheck.enableArchive(builder);
     }
     if (this == ZONES) {
-      builder.setting("placement.balance_after", "1s").setting("role.slow_primary_timeout", "0s");
+      builder
+          .setting("placement.primary_zones", "b")
+          .setting("placement.balance_after", "1s")
+          .setting("role.slow_primary_timeout", "0s");
     }
     return this == EVICTION ? builder.setting("read.cache_bytes", "16KiB") : builder;
   }
@@ -183,7 +190,7 @@ enum FaultProfile {
   private LoadSettings createLoad(long seed) {
     LoadSettings small =
         LoadSettings.createSmall(
-            SHARD_COUNT, RATE_PER_SECOND, CONSUMER_COUNT, FaultRun.MAX_DURATION, seed);
+            getShardCount(), RATE_PER_SECOND, CONSUMER_COUNT, FaultRun.MAX_DURATION, seed);
     if (this != PRODUCTION) {
       return small;
     }

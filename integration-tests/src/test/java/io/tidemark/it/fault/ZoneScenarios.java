@@ -2,12 +2,9 @@ package io.tidemark.it.fault;
 
 import io.tidemark.it.fault.FaultNode.SignalTarget;
 import io.tidemark.it.fault.Scenario.Roles;
-import io.tidemark.it.support.TestCluster;
-import io.tidemark.server.config.NodeSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 
 /**
  * The faults of {@link FaultProfile#ZONES}. Each starts and ends with the shard's primary on its
@@ -23,8 +20,7 @@ final class ZoneScenarios {
 
   static List<Scenario> listAll() {
     List<Scenario> scenarios = new ArrayList<>();
-    scenarios.add(
-        new Scenario("silent-zone", Scenario.AllowedDelay.ALL_SHARDS, ZoneScenarios::silenceZone));
+    scenarios.add(new Scenario("silent-zone", ZoneScenarios::silenceZone));
     for (String signal : Scenarios.SIGNALS) {
       for (Participant participant : Participant.values()) {
         scenarios.add(createInterruptedMove(signal, participant));
@@ -40,22 +36,10 @@ final class ZoneScenarios {
   }
 
   private static void silenceZone(Roles roles) throws Exception {
-    TestCluster cluster = roles.primary().cluster();
-    String zone = roles.primary().config().self().zone();
-    List<String> nodeIds =
-        cluster.getConfig().getNodes().stream()
-            .filter(node -> Objects.equals(node.zone(), zone))
-            .map(NodeSpec::id)
-            .toList();
-    for (String nodeId : nodeIds) {
-      cluster.signalNode(nodeId, "STOP");
-      cluster.signalMysql(nodeId, "STOP");
-    }
+    roles.primary().sendSignal(SignalTarget.BOTH, "STOP");
     Thread.sleep(OUTAGE_MS);
-    for (String nodeId : nodeIds) {
-      cluster.killNode(nodeId);
-    }
-    cluster.start();
+    roles.primary().killProcesses();
+    roles.primary().startProcesses();
     FaultNode.awaitStep(List.of(roles.primary()), PREFERRED_PRIMARY_PATTERN);
   }
 
