@@ -49,3 +49,15 @@ A follower's log lag is not bounded, because that would let one slow link limit 
 `experiments/group-failover/run.sh`, one run on 4 busy cores. 15 groups had 10 real members, and 2,850 members of 285 groups only sent heartbeats. When the primary froze, the longest time without an event was 1,480 ms, of which the writer's pause is nearly all, and no owner changed.
 
 3,000 real members in one JVM did not work on those cores: each has a thread that wakes every 25 ms.
+
+## The applier on a starved host
+
+In a fleet, a replica that had half of its cores withheld applied a tenth of the load, with four workers that its backlog had started. Workers commit in order, so all wait whenever the host withholds the core of one.
+`experiments/stolen-cores/measure_applier.py` pins the applier's threads, and takes each core at random times. MySQL 9.3.0 on 4 cores of a busy machine, one sample of 2 s each:
+
+| tx/s | 4 workers | 1 worker | 1 worker, `replica_parallel_type=DATABASE` |
+| --- | --- | --- | --- |
+| Nothing withheld | 8,002 | 6,838 | 7,897 |
+| A quarter withheld | 1,390 | 2,942 | 3,355 |
+
+Without disk reads, workers now start only at a run share of 0.85, and stop below 0.75. `DATABASE` lets the coordinator queue work, but it is deprecated and needs `replica_preserve_commit_order=0`, so it is not used.

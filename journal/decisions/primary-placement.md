@@ -30,7 +30,7 @@ The function starts from the seeds and changes the lowest shard numbers first. S
 | A migration | A switchover aborts a running `ALTER TABLE`, so a statement or transaction of 2 s defers the move |
 | A preferred node that fails whenever it is the primary | The wait doubles with each move |
 
-A local cluster's seeds are all in zone `a`. Rotating them would have changed which node `adopt` and `restore` use. Instead, the seed of a shard without a transaction passes its first term to the preferred node, before there is a primary.
+A local cluster's seeds are all in zone `a`. Rotating them would have changed which node `adopt` and `restore` use. Instead, the seed of an empty shard passes its first term to the preferred node, before there is a primary.
 
 ## Evidence
 

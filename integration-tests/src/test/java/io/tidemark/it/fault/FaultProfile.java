@@ -107,7 +107,10 @@ enum FaultProfile {
     if (!hasExtendedChecks()) {
       // Elsewhere, reads of uncached tables suspend the batching that leaves MySQL behind the
       // cache.
-      names.add("queries_behind_cache");
+      // So do the counters' reads on shard 0.
+      if (getShardCount() > 1) {
+        names.add("queries_behind_cache");
+      }
     } else {
       Collections.addAll(names, "key_events", "single_server_reads");
       if (Runtime.version().feature() >= 21) {

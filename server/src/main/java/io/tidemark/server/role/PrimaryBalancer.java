@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves the primary role to the shard's {@linkplain PrimaryPlacement preferred node}, by an
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/primary-placement.md. For the role thread, except where noted.
  */
 final class PrimaryBalancer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryBalancer.class);
+
   /** An attempt ends after this time, so that writes never wait for a longer backlog. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(250);
 
@@ -120,7 +124,7 @@ final class PrimaryBalancer {
 
   private RoleState runAttempt(RoleState state, String preferredId) throws DatabaseException {
     if (attemptDeadline.hasPassed()) {
-      hasLongSession = context.fence().hasSessionOlderThan(MAX_SESSION_AGE);
+      hasLongSession = mayHaveLongSession();
       attemptDeadline = context.startDeadline(ATTEMPT_TIMEOUT);
       switchover =
           hasLongSession
@@ -139,6 +143,16 @@ final class PrimaryBalancer {
     return next;
   }
 
+  /** MySQL fails to list its transactions while one has a character outside utf8mb3. */
+  private boolean mayHaveLongSession() {
+    try {
+      return context.fence().hasSessionOlderThan(MAX_SESSION_AGE);
+    } catch (DatabaseException e) {
+      LOGGER.info("Deferring the move to the preferred primary: {}", e.getMessage());
+      return true;
+    }
+  }
+
   private @Nullable String findReasonToWait(Duration balanceAfter) {
     long nowNs = context.clockNs().getAsLong();
     if (nowNs - lastMoveNs >= balanceAfter.toNanos() << (MAX_DOUBLING_COUNT + 1)) {
@@ -153,7 +167,7 @@ final class PrimaryBalancer {
     }
     if (nowNs - stableSinceNs
         < balanceAfter.toNanos() << Math.min(recentMoveCount, MAX_DOUBLING_COUNT)) {
-      return "until all nodes have served for a while";
+      return "until all nodes have served for a while, on one MySQL version";
     }
     if (target == null) {
       return "until it has the same release, topology and placement settings";

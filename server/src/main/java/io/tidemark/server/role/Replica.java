@@ -3,6 +3,7 @@ package io.tidemark.server.role;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.consensus.PeerStatus;
+import io.tidemark.server.log.Genesis;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -49,10 +50,13 @@ final class Replica implements RoleState {
   }
 
   /**
-   * Spares a shard that has had no write a later switchover. Returns whether the promotion waits.
+   * Spares an empty shard a later switchover. An adopted one has writers that must not wait.
+   * Returns whether the promotion waits.
    */
   private boolean deferToPreferredPeer() {
+    Genesis genesis = context.getLog().getGenesis();
     if (preferredPeerDeadline.hasPassed()
+        || (genesis != null && genesis.hasBaseData())
         || context.getLog().getLastPosition() > 0
         || !context.nodeId().equals(context.seedNodeId())) {
       return false;

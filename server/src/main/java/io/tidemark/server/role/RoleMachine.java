@@ -145,7 +145,7 @@ public final class RoleMachine {
   public String describe() {
     String failure = context.consensus().getState().failure();
     return state.describe()
-        + balancer.describe()
+        + (state instanceof Primary ? balancer.describe() : "")
         + (failure == null ? "" : "; Raft storage failed: " + failure);
   }
 

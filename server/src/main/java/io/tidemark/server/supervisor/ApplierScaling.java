@@ -45,7 +45,12 @@ final class ApplierScaling {
   private static final double RUN_SHARE_WEIGHT = 0.3;
 
   /** The counters of a replica at one time, and the share of time for which its machine runs. */
-  record Sample(long timeNs, long durablePosition, long visiblePosition, long pageReadCount, double runShare) {
+  record Sample(
+      long timeNs,
+      long durablePosition,
+      long visiblePosition,
+      long pageReadCount,
+      double runShare) {
     long getBacklogCount() {
       return durablePosition - visiblePosition;
     }
@@ -131,7 +136,8 @@ final class ApplierScaling {
     boolean mayWorkersBeFaster =
         period.isDiskBound()
             || (meanRunShare >= MIN_START_RUN_SHARE
-                && (slowWorkerRate == 0 || (!includesRestart && period.getRate() < slowWorkerRate)));
+                && (slowWorkerRate == 0
+                    || (!includesRestart && period.getRate() < slowWorkerRate)));
     if (period.getSeconds() < START_SECONDS
         || period.getAppliedCount() <= 0
         || isBacklogEnding

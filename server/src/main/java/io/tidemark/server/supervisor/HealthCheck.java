@@ -1,11 +1,11 @@
 package io.tidemark.server.supervisor;
 
-import io.tidemark.server.consensus.MachineHealth;
-import io.tidemark.server.consensus.LocalMemberState;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.ApplierMonitor;
 import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.control.SafetySettingsCheck;
+import io.tidemark.server.consensus.LocalMemberState;
+import io.tidemark.server.consensus.MachineHealth;
 import io.tidemark.server.role.DatabaseException;
 import io.tidemark.server.watermark.Watermarks;
 import java.sql.SQLException;
@@ -133,14 +133,19 @@ final class HealthCheck {
     MachineHealth health = localState.getState().health();
     ApplierScaling.Sample sample =
         new ApplierScaling.Sample(
-            nowNs, watermarks.durable().get(), lastVisiblePosition, applier.readPageReadCount(), health == null ? 1 : health.runShare());
+            nowNs,
+            watermarks.durable().get(),
+            lastVisiblePosition,
+            applier.readPageReadCount(),
+            health == null ? 1 : health.runShare());
     // One worker, the minimum of MySQL 9.3, counts as single-threaded.
     int reportedCount = applier.readWorkerCount();
     int workerCount = reportedCount == 1 ? 0 : reportedCount;
     int newCount = scaling.chooseWorkerCount(workerCount, sample);
     if (newCount != workerCount) {
       LOGGER.info(
-          "Setting replica_parallel_workers to {} for the backlog, disk reads and run share", newCount);
+          "Setting replica_parallel_workers to {} for the backlog, disk reads and run share",
+          newCount);
       new MysqlAdmin(session).setApplierWorkerCount(newCount);
     }
   }

@@ -108,7 +108,14 @@ final class SupervisedReplication implements ReplicationControl {
             .description("Promotions of this copy while it may have lacked acknowledged changes")
             .register(registry);
     reconciler = new ErrantGtidReconciler(consensus, endpoint, directory.getPath());
-    healthCheck = new HealthCheck(session, applier, directory, watermarks, consensus.getLocalState(), settings.mysqlTimeout());
+    healthCheck =
+        new HealthCheck(
+            session,
+            applier,
+            directory,
+            watermarks,
+            consensus.getLocalState(),
+            settings.mysqlTimeout());
   }
 
   @Override

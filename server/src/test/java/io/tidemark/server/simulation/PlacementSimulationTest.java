@@ -161,6 +161,17 @@ class PlacementSimulationTest {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void keepsThePrimaryRunningIfItCannotListSessions(RepetitionInfo repetition) {
+    startShards(1, repetition.getCurrentRepetition(), ZONE_B);
+    restartNode("b");
+    List.of("a", "c").forEach(zone -> getNode(zone).database.failsToListSessions = true);
+    runForSeconds(60);
+
+    assertThat(shards.get(0).scheduler.getTrace()).noneMatch(line -> line.contains("utf8mb3"));
+    assertThat(listMoveTimesUs()).isEmpty();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void staysWhileNodesDisagreeOnThePreferredZone(RepetitionInfo repetition) {
     startShards(1, repetition.getCurrentRepetition(), ZONE_B);
     Machine primary = getNode("b").machine;
@@ -191,7 +202,13 @@ class PlacementSimulationTest {
     List<ShardSpec> specs =
         PrimaryPlacementTest.createShards(count, shard -> List.of("a", "b", "c"));
     for (int shard = 0; shard < count; shard++) {
-      Simulation simulation = new Simulation(1000 * seed + shard);
+      // An adopted shard would start on its seed.
+      Simulation simulation =
+          LongStream.iterate(1000 * seed + shard, next -> next + 1_000_000)
+              .mapToObj(Simulation::new)
+              .filter(candidate -> candidate.machines.get(0).mysqlData == null)
+              .findFirst()
+              .orElseThrow();
       PrimaryPlacement placement =
           PrimaryPlacement.of(
               shard,

@@ -37,6 +37,7 @@ final class SimulatedDatabase implements MysqlLifecycle, ReplicationControl, Wri
 
   @Nullable MysqlModel server;
   boolean hasLongSession;
+  boolean failsToListSessions;
   int disconnectionCount;
   final QuarantinePolicy policy;
   boolean hasCrashed;
@@ -287,6 +288,9 @@ final class SimulatedDatabase implements MysqlLifecycle, ReplicationControl, Wri
   @Override
   public boolean hasSessionOlderThan(Duration age) throws DatabaseException {
     runStatement();
+    if (failsToListSessions) {
+      throw new DatabaseException("cannot convert a string to utf8mb3");
+    }
     return hasLongSession;
   }
 

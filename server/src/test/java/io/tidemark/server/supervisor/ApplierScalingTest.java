@@ -118,7 +118,8 @@ class ApplierScalingTest {
             sample.timeNs() + 1_000_000_000,
             visiblePosition + backlogCount,
             visiblePosition,
-            sample.pageReadCount() + appliedCount * readsPerTransaction, runShare);
+            sample.pageReadCount() + appliedCount * readsPerTransaction,
+            runShare);
     workerCount = scaling.chooseWorkerCount(workerCount, sample);
     return workerCount;
   }
