@@ -34,7 +34,7 @@ A local cluster's seeds are all in zone `a`. Rotating them would have changed wh
 
 ## Evidence
 
-`PlacementSimulationTest` runs the production role machine of 48 and 200 shards on one virtual clock, with no connection between shards. With shard 0 down, a zone is lost and returns. Each of its shards then moves exactly once, and no four moves start within half a second.
+`PlacementSimulationTest` runs the production role machine of 48 and 200 shards by equal virtual clocks, each without any other shard. A zone is lost and returns. Each of its shards then moves exactly once, and no four moves start within half a second.
 The idle cost is about 35 bytes in each status report between peers. `PrimaryPlacementIT` and the fault profile `zones` run real processes.
 
 On 16 shards with very noisy hosts, the handover from slow primaries moved 14 shards within five minutes, so nearly all were excluded from their preferred node for the next hour. There, speed decides the placement and not the zones.

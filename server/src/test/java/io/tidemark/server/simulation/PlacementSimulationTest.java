@@ -6,15 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.config.SettingsBinder;
-import io.tidemark.server.config.ShardSpec;
 import io.tidemark.server.placement.PlacementSettings;
 import io.tidemark.server.placement.PrimaryPlacement;
 import io.tidemark.server.placement.PrimaryPlacementTest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -22,48 +20,55 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Runs simulated shards on one virtual clock. They have no connection to each other, and each
- * machine's id is its zone.
- */
+/** Runs simulated shards, in which each machine's id is its zone. */
 class PlacementSimulationTest {
   private static final long SECOND_US = 1_000_000;
   private static final int SEED_COUNT = 3;
+  private static final List<String> ZONES = List.of("a", "b", "c");
   private static final String MOVE_TRACE = "because it is the preferred primary";
   private static final Map<String, String> ZONE_B =
       Map.of("primary_zones", "b", "balance_after", "10s", "switchover_hold", "2m");
 
-  private final List<Simulation> shards = new ArrayList<>();
-  private final List<Workload> workloads = new ArrayList<>();
+  private Simulation simulation;
+  private Workload workload;
 
+  /** Shards share only the clock, so each runs alone. All at once would exceed the test's heap. */
   @ParameterizedTest
   @ValueSource(ints = {48, 200})
-  void spreadsPrimariesAgainAfterALostZoneWhileShardZeroIsDown(int shardCount) {
-    startShards(shardCount, 0, Map.of("balance_after", "10s"));
-    Map<String, Long> initialCounts = countPrimariesByZone();
-    assertThat(initialCounts.values())
-        .hasSize(3)
-        .allSatisfy(count -> assertThat(count).isBetween(shardCount / 3L, shardCount / 3L + 1));
-    assertThat(listMoveTimesUs()).as("new shards start in their zones").isEmpty();
+  void spreadsPrimariesAgainAfterALostZone(int shardCount) {
+    List<String> zones = new ArrayList<>();
+    List<Long> timesUs = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      startShard(shard, shardCount, shard, Map.of("balance_after", "10s"));
+      String initialZone = getPrimaryZone();
+      zones.add(initialZone);
 
-    // Shard 0 stores the topology, and prefers zone b.
-    shards.remove(0).machines.forEach(Machine::killNode);
-    initialCounts.merge("b", -1L, Long::sum);
-    forEachMachineOf("a", Machine::killNode);
-    runForSeconds(15);
-    assertThat(countPrimariesByZone()).containsOnlyKeys("b", "c");
-    assertThat(listMoveTimesUs()).isEmpty();
+      getMachine("a").killNode();
+      runForSeconds(15);
+      assertThat(getPrimaryZone()).isIn("b", "c");
 
-    forEachMachineOf("a", Machine::startNode);
-    runForSeconds(9);
-    assertThat(listMoveTimesUs()).as("the returned nodes are cold").isEmpty();
-    // Writes on every shard would double the test's time.
-    workloads.stream().skip(24).forEach(workload -> workload.isWriting = false);
-    runForSeconds(25 + 2 * (shardCount + 2) / 3);
+      getMachine("a").startNode();
+      runForSeconds(9);
+      assertThat(listMoveTimesUs()).as("moves while a node is new, down or cold").isEmpty();
+      // Writes on every shard, and the whole cycle, would multiply the test's time.
+      workload.isWriting = shard < 24;
+      runForSeconds(5);
+      int endSecond = 20 + 2 * (shardCount + 2) / 3;
+      for (int second = 0;
+          second < endSecond && !listPrimaryZones().contains(initialZone);
+          second++) {
+        runForSeconds(1);
+      }
+      assertThat(getPrimaryZone()).isEqualTo(initialZone);
+      assertThat(listMoveTimesUs()).hasSize(initialZone.equals("a") ? 1 : 0);
+      timesUs.addAll(listMoveTimesUs());
+    }
 
-    assertThat(countPrimariesByZone()).isEqualTo(initialCounts);
-    List<Long> timesUs = listMoveTimesUs();
-    assertThat(timesUs).hasSize(requireNonNull(initialCounts.get("a")).intValue());
+    for (String zone : ZONES) {
+      assertThat(Collections.frequency(zones, zone))
+          .isBetween(shardCount / 3, (shardCount + 2) / 3);
+    }
+    Collections.sort(timesUs);
     for (int index = 3; index < timesUs.size(); index++) {
       assertThat(timesUs.get(index) - timesUs.get(index - 3)).isGreaterThan(SECOND_US / 2);
     }
@@ -94,62 +99,62 @@ class PlacementSimulationTest {
 
   @RepeatedTest(SEED_COUNT)
   void leavesAnOperatorsTargetInPlaceUntilTheHoldEnds(RepetitionInfo repetition) {
-    startShards(1, repetition.getCurrentRepetition(), ZONE_B);
+    startShard(0, 1, repetition.getCurrentRepetition(), ZONE_B);
     getNode("b").roleMachine.requestSwitchover("c");
     runForSeconds(5);
     restartNode("b");
     runForSeconds(100);
-    assertThat(countPrimariesByZone()).containsOnlyKeys("c");
+    assertThat(getPrimaryZone()).isEqualTo("c");
     assertThat(getNode("c").describe()).contains("waits for placement.switchover_hold");
 
     runForSeconds(30);
-    assertThat(countPrimariesByZone()).containsOnlyKeys("b");
+    assertThat(getPrimaryZone()).isEqualTo("b");
   }
 
   @RepeatedTest(SEED_COUNT)
   void returnsOnlyAfterTheRestartOfTheNodeThatAnOperatorHasLeft(RepetitionInfo repetition) {
-    startShards(1, repetition.getCurrentRepetition(), ZONE_B);
+    startShard(0, 1, repetition.getCurrentRepetition(), ZONE_B);
     getNode("b").roleMachine.requestSwitchover(null);
     runForSeconds(60);
-    assertThat(countPrimariesByZone()).doesNotContainKey("b");
+    assertThat(getPrimaryZone()).isNotEqualTo("b");
 
     // A rolling restart, with pauses below balance_after.
-    for (String zone : List.of("b", countPrimariesByZone().containsKey("a") ? "c" : "a", "b")) {
+    for (String zone : List.of("b", listPrimaryZones().contains("a") ? "c" : "a", "b")) {
       restartNode(zone);
       runForSeconds(8);
       assertThat(listMoveTimesUs()).isEmpty();
     }
     runForSeconds(20);
-    assertThat(countPrimariesByZone()).containsOnlyKeys("b");
+    assertThat(getPrimaryZone()).isEqualTo("b");
   }
 
   @RepeatedTest(SEED_COUNT)
   void doesNotReturnToAMachineThatWasLeftForBeingSlow(RepetitionInfo repetition) {
-    startShards(1, repetition.getCurrentRepetition(), ZONE_B);
+    startShard(0, 1, repetition.getCurrentRepetition(), ZONE_B);
     stallMachine("b", 20);
     runForSeconds(60);
     restartNode("b");
     runForSeconds(120);
 
-    assertThat(countPrimariesByZone()).doesNotContainKey("b");
+    assertThat(getPrimaryZone()).isNotEqualTo("b");
     assertThat(listMoveTimesUs()).isEmpty();
   }
 
   @RepeatedTest(SEED_COUNT)
   void waitsWhileThePreferredMachineIsSlower(RepetitionInfo repetition) {
-    startShards(1, repetition.getCurrentRepetition(), ZONE_B);
+    startShard(0, 1, repetition.getCurrentRepetition(), ZONE_B);
     restartNode("b");
     stallMachine("b", 60);
     runForSeconds(60);
     assertThat(listMoveTimesUs()).isEmpty();
 
     runForSeconds(30);
-    assertThat(countPrimariesByZone()).containsOnlyKeys("b");
+    assertThat(getPrimaryZone()).isEqualTo("b");
   }
 
   @RepeatedTest(SEED_COUNT)
   void waitsForALongTransaction(RepetitionInfo repetition) {
-    startShards(1, repetition.getCurrentRepetition(), ZONE_B);
+    startShard(0, 1, repetition.getCurrentRepetition(), ZONE_B);
     restartNode("b");
     List.of("a", "c").forEach(zone -> getNode(zone).database.hasLongSession = true);
     runForSeconds(60);
@@ -157,23 +162,23 @@ class PlacementSimulationTest {
 
     List.of("a", "c").forEach(zone -> getNode(zone).database.hasLongSession = false);
     runForSeconds(10);
-    assertThat(countPrimariesByZone()).containsOnlyKeys("b");
+    assertThat(getPrimaryZone()).isEqualTo("b");
   }
 
   @RepeatedTest(SEED_COUNT)
   void keepsThePrimaryRunningIfItCannotListSessions(RepetitionInfo repetition) {
-    startShards(1, repetition.getCurrentRepetition(), ZONE_B);
+    startShard(0, 1, repetition.getCurrentRepetition(), ZONE_B);
     restartNode("b");
     List.of("a", "c").forEach(zone -> getNode(zone).database.failsToListSessions = true);
     runForSeconds(60);
 
-    assertThat(shards.get(0).scheduler.getTrace()).noneMatch(line -> line.contains("utf8mb3"));
+    assertThat(simulation.scheduler.getTrace()).noneMatch(line -> line.contains("utf8mb3"));
     assertThat(listMoveTimesUs()).isEmpty();
   }
 
   @RepeatedTest(SEED_COUNT)
   void staysWhileNodesDisagreeOnThePreferredZone(RepetitionInfo repetition) {
-    startShards(1, repetition.getCurrentRepetition(), ZONE_B);
+    startShard(0, 1, repetition.getCurrentRepetition(), ZONE_B);
     Machine primary = getNode("b").machine;
     primary.placement =
         new PrimaryPlacement(
@@ -185,10 +190,10 @@ class PlacementSimulationTest {
 
   @RepeatedTest(SEED_COUNT)
   void backsOffFromANodeThatFailsAsThePrimary(RepetitionInfo repetition) {
-    startShards(1, repetition.getCurrentRepetition(), ZONE_B);
-    workloads.get(0).isWriting = false;
+    startShard(0, 1, repetition.getCurrentRepetition(), ZONE_B);
+    workload.isWriting = false;
     for (int second = 0; second < 600; second++) {
-      if (countPrimariesByZone().containsKey("b")) {
+      if (listPrimaryZones().contains("b")) {
         restartNode("b");
       }
       runForSeconds(1);
@@ -198,69 +203,67 @@ class PlacementSimulationTest {
     assertThat(listMoveTimesUs()).hasSizeBetween(4, 10);
   }
 
-  private void startShards(int count, long seed, Map<String, String> settings) {
-    List<ShardSpec> specs =
-        PrimaryPlacementTest.createShards(count, shard -> List.of("a", "b", "c"));
-    for (int shard = 0; shard < count; shard++) {
-      // An adopted shard would start on its seed.
-      Simulation simulation =
-          LongStream.iterate(1000 * seed + shard, next -> next + 1_000_000)
-              .mapToObj(Simulation::new)
-              .filter(candidate -> candidate.machines.get(0).mysqlData == null)
-              .findFirst()
-              .orElseThrow();
-      PrimaryPlacement placement =
-          PrimaryPlacement.of(
-              shard,
-              specs,
-              SettingsBinder.bind(settings, PlacementSettings.class),
-              simulation.scheduler::getInstant);
-      simulation.machines.forEach(machine -> machine.placement = placement);
-      simulation.machines.forEach(Machine::startNode);
-      workloads.add(new Workload(simulation.scheduler, simulation.history, simulation.machines));
-      shards.add(simulation);
-    }
+  private void startShard(int shard, int shardCount, long seed, Map<String, String> settings) {
+    // An adopted shard would start on its seed node.
+    simulation =
+        LongStream.iterate(seed, next -> next + 1_000_000)
+            .mapToObj(Simulation::new)
+            .filter(candidate -> candidate.machines.get(0).mysqlData == null)
+            .findFirst()
+            .orElseThrow();
+    PrimaryPlacement placement =
+        PrimaryPlacement.of(
+            shard,
+            PrimaryPlacementTest.createShards(shardCount, unused -> ZONES),
+            SettingsBinder.bind(settings, PlacementSettings.class),
+            simulation.scheduler::getInstant);
+    simulation.machines.forEach(machine -> machine.placement = placement);
+    simulation.machines.forEach(Machine::startNode);
+    workload = new Workload(simulation.scheduler, simulation.history, simulation.machines);
     runForSeconds(9);
   }
 
   private void runForSeconds(int seconds) {
-    shards.parallelStream().forEach(shard -> shard.scheduler.runFor(seconds * SECOND_US));
+    simulation.scheduler.runFor(seconds * SECOND_US);
   }
 
-  private void forEachMachineOf(String zone, Consumer<Machine> action) {
-    shards.forEach(shard -> action.accept(shard.machines.get(zone.charAt(0) - 'a')));
+  private Machine getMachine(String zone) {
+    return simulation.machines.get(ZONES.indexOf(zone));
   }
 
   private SimulatedNode getNode(String zone) {
-    return requireNonNull(shards.get(0).machines.get(zone.charAt(0) - 'a').node);
+    return requireNonNull(getMachine(zone).node);
   }
 
   private void restartNode(String zone) {
-    forEachMachineOf(zone, Machine::killNode);
+    getMachine(zone).killNode();
     runForSeconds(3);
-    forEachMachineOf(zone, Machine::startNode);
+    getMachine(zone).startNode();
   }
 
   private void stallMachine(String zone, int seconds) {
-    long endUs = shards.get(0).scheduler.getTimeUs() + seconds * SECOND_US;
-    forEachMachineOf(zone, machine -> machine.startStalling(70_000, 100_000, endUs));
+    long endUs = simulation.scheduler.getTimeUs() + seconds * SECOND_US;
+    getMachine(zone).startStalling(70_000, 100_000, endUs);
   }
 
-  private Map<String, Long> countPrimariesByZone() {
-    return shards.stream()
-        .flatMap(shard -> shard.machines.stream())
+  private List<String> listPrimaryZones() {
+    return simulation.machines.stream()
         .filter(
             machine ->
                 machine.node != null && machine.node.servingState.getRole() == NodeRole.PRIMARY)
-        .collect(Collectors.groupingBy(machine -> machine.id, Collectors.counting()));
+        .map(machine -> machine.id)
+        .toList();
+  }
+
+  private String getPrimaryZone() {
+    assertThat(listPrimaryZones()).hasSize(1);
+    return listPrimaryZones().get(0);
   }
 
   private List<Long> listMoveTimesUs() {
-    return shards.stream()
-        .flatMap(shard -> shard.scheduler.getTrace().stream())
+    return simulation.scheduler.getTrace().stream()
         .filter(line -> line.contains(MOVE_TRACE))
         .map(line -> Long.parseLong(line.substring(0, line.indexOf(' '))))
-        .sorted()
         .toList();
   }
 }
