@@ -286,7 +286,7 @@
         <configuration>
           <forkCount>${test.forkCount}</forkCount>
           <!-- With the default of a quarter of the memory, four forks can exhaust the machine. -->
-          <argLine>-Xmx2g</argLine>
+          <argLine>-XX:ErgoHeapSizeLimit=8g</argLine>
           <systemPropertyVariables>
             <jqwik.database>target/jqwik-${surefire.forkNumber}.database</jqwik.database>
           </systemPropertyVariables>
