@@ -89,6 +89,7 @@ def run_bench(machine: Machine, arguments: argparse.Namespace) -> None:
         worker: list[str | Path] = [LAUNCHER, "bench-worker", "--role", machine.role]
         worker += ["--coordinator", f"{layout.coordinator}:{arguments.port}"]
         worker += ["--client-config", CLUSTER_DIRECTORY / config_name]
+        worker += shlex.split(arguments.worker_options)
         machine.spawn(worker, f"{arguments.name}.log").wait()
 
 
@@ -178,7 +179,10 @@ STEPS: dict[str, tuple[Step, dict[str, type]]] = {
     "prepare": (prepare_machine, {}),
     "start": (start_cluster, {"release": str}),
     "wait": (wait_for_cluster, {"name": str, "--timeout": int}),
-    "bench": (run_bench, {"name": str, "port": int, "--options": str, "--gateways": bool}),
+    "bench": (
+        run_bench,
+        {"name": str, "port": int, "--options": str, "--worker-options": str, "--gateways": bool},
+    ),
     "outage": (run_outage, {"--zone": str, "--at": int, "--duration": int}),
     "slowdown": (
         run_slowdown,
@@ -207,7 +211,8 @@ def parse_arguments() -> argparse.Namespace:
             if option_type is bool:
                 step.add_argument(option, action="store_true")
             elif option.startswith("--"):
-                step.add_argument(option, type=option_type, required=True)
+                is_required = not option.endswith("options")
+                step.add_argument(option, type=option_type, required=is_required, default="")
             else:
                 step.add_argument(option, type=option_type)
     return parser.parse_args()
