@@ -105,7 +105,7 @@ def main() -> None:
         run_sql(source, f"CREATE DATABASE shop; USE shop; {table}; {writes}")
         for _ in range(3):
             for share in (0, 0.25, 0.5):
-                rates = {name: measure_rate(replica, mode, share) for name, mode in APPLIERS.items()}
+                rates = {key: measure_rate(replica, mode, share) for key, mode in APPLIERS.items()}
                 print(f"withheld {share}:", {name: round(rate) for name, rate in rates.items()})
         print("applied", count_applied(replica), "of", TRANSACTION_COUNT)
 
