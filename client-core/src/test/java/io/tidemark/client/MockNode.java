@@ -48,6 +48,7 @@ final class MockNode implements AutoCloseable {
   final AtomicInteger subscriptionCount = new AtomicInteger();
   final AtomicInteger connectionCount = new AtomicInteger();
   final AtomicInteger pingCount = new AtomicInteger();
+  final AtomicInteger probeCount = new AtomicInteger();
   volatile NodeRole role;
   volatile long historyId = 1;
   volatile long logPosition;
@@ -63,6 +64,7 @@ final class MockNode implements AutoCloseable {
   volatile int redeliveryCount;
   volatile int resultLag;
   volatile int maxBatchEventCount = 1;
+  volatile Message.Load load = new Message.Load(1, Integer.MAX_VALUE, 0, 0, 0);
   volatile String status = "NEW";
   volatile SnapshotProgress snapshot;
   volatile Function<GroupRequest, List<GroupStatus>> groupHandler;
@@ -213,9 +215,8 @@ final class MockNode implements AutoCloseable {
           sendMessage(new Message.Failure(group.id(), e.getCode(), e.getMessage()));
         }
       } else if (message instanceof Message.Probe probe) {
-        sendMessage(
-            new Message.ProbeResult(
-                probe.id(), logPosition, 0, new Message.Load(1, Integer.MAX_VALUE, 0, 0, 0)));
+        probeCount.incrementAndGet();
+        sendMessage(new Message.ProbeResult(probe.id(), logPosition, 0, load));
       } else if (message instanceof Message.WaitForGtid wait) {
         handleMessage(new Message.WaitForToken(wait.id(), Token.endOf(1, wait.shard(), 1), 0));
       } else if (message instanceof Message.Cancel) {

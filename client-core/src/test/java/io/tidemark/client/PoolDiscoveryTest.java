@@ -41,10 +41,7 @@ class PoolDiscoveryTest {
             new TopologyVersion(1, 0),
             shards,
             List.of(createEntry(firstGateway, 0, 1), createEntry(secondGateway, 2)));
-    for (MockNode server : listServers()) {
-      server.topology = topology.toMessage(Message.TopologyNotice.NO_SHARD);
-      server.logPosition = 1;
-    }
+    publishTopology(topology);
     config = new ClientConfig(MockNode.API_KEY, null, null, null, shards, List.of());
   }
 
@@ -98,6 +95,56 @@ class PoolDiscoveryTest {
     var request = SubscriptionRequest.builder().shard(0).from(StartPosition.earliest()).build();
     try (Subscription subscription = client.subscribe(request)) {
       assertThat(subscription.poll(Duration.ofSeconds(50))).hasSize(1);
+    }
+  }
+
+  @Test
+  void readerUsesTheReplicaWhileAllGatewaysRefuseItsShard() throws Exception {
+    client = TidemarkClient.connect(config);
+    client.discoverShards().get();
+    assertThat(findServer(0)).isEqualTo("first");
+    firstGateway.readError = ErrorCode.UNAVAILABLE;
+    assertThat(findServer(0)).isEqualTo("s0");
+    firstGateway.readError = null;
+    waitUntil("the gateway answers", () -> findServer(0).equals("first"));
+  }
+
+  @Test
+  void leavesBusyReplicasOnlyWhenThePoolHasCapacity() throws Exception {
+    var secondReplica = new MockNode("s0-b", NodeRole.REPLICA);
+    replicas.add(secondReplica);
+    var nodes = List.of(replicas.get(0).getConfig(), secondReplica.getConfig());
+    var shards = List.of(new ClientConfig.Shard(0, nodes));
+    publishTopology(new ClientTopology(new TopologyVersion(1, 0), shards, List.of()));
+    replicas.forEach(node -> node.load = new Message.Load(1 << 24, Integer.MAX_VALUE, 0, 0, 0));
+    firstGateway.load = new Message.Load(10, 10, 0, 0, 0);
+    client =
+        TidemarkClient.connect(
+            new ClientConfig(MockNode.API_KEY, null, null, null, shards, List.of()));
+    waitUntil(
+        "both replicas have reported their load",
+        () ->
+            findServer(0).startsWith("s0")
+                && secondReplica.probeCount.get() > 1
+                && replicas.get(0).probeCount.get() > 1);
+
+    publishTopology(
+        new ClientTopology(
+            new TopologyVersion(2, 0), shards, List.of(createEntry(firstGateway, 0))));
+    waitUntil(
+        "the client has asked for the gateway's load",
+        () -> findServer(0).equals("first") || firstGateway.probeCount.get() > 0);
+    assertThat(firstGateway.readCount).hasValue(0);
+
+    firstGateway.load = new Message.Load(0, Integer.MAX_VALUE, 0, 0, 0);
+    replicas.forEach(node -> node.load = new Message.Load(1, Integer.MAX_VALUE, 0, 0, 0));
+    waitUntil("the gateway answers", () -> findServer(0).equals("first"));
+  }
+
+  private void publishTopology(ClientTopology topology) {
+    for (MockNode server : listServers()) {
+      server.topology = topology.toMessage(Message.TopologyNotice.NO_SHARD);
+      server.logPosition = 1;
     }
   }
 

@@ -321,6 +321,12 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
     return watermarks.visible().get() == Watermark.UNKNOWN ? NodeRole.RECOVERING : NodeRole.REPLICA;
   }
 
+  /** Without it, a read of a newer position is refused at once, and its client moves. */
+  @Override
+  public boolean hasLeader() {
+    return isLive();
+  }
+
   @Override
   public long getHistoryId() {
     return historyId;

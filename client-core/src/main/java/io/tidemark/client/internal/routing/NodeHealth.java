@@ -59,6 +59,14 @@ final class NodeHealth implements ProbeRound.Listener {
   /** A replica of the client's zone may have this many times the clients of a remote one. */
   private static final double REMOTE_REPLICA_WEIGHT = 1.2;
 
+  // A gateway of the client's zone attracts clients up to the weighted count of the remote one that
+  // they leave, or up to the minimum. Beyond that its capacity is unknown, so the rate is
+  // lower until the zone has as many gateways as the others.
+  private static final int MIN_GATEWAY_CAPACITY = 8;
+
+  /** The time in which clients connect to added gateways, and exceed no known capacity. */
+  private static final long GROWTH_TIME_NS = MILLISECONDS.toNanos(20_000);
+
   // The headroom falls from 1 to its minimum between these utilizations of the node's I/O thread.
   private static final double BUSY_PERCENT = 70;
   private static final double SATURATED_PERCENT = 95;
@@ -100,6 +108,8 @@ final class NodeHealth implements ProbeRound.Listener {
   private int activeNode = NO_NODE;
   private boolean hasRedundantStreams;
   private boolean isSecondNodeIdle;
+  private double localCapacityFraction = 1;
+  private long growthEndNs = Long.MIN_VALUE;
   private int lastProbedNode;
   private int trialNode = NO_NODE;
   private int recoveringMask;
@@ -146,6 +156,14 @@ final class NodeHealth implements ProbeRound.Listener {
   /** Sets whether the second node mostly sends nothing, so that a move to it balances the load. */
   void setSecondNodeIdle(boolean value) {
     isSecondNodeIdle = value;
+  }
+
+  /** Sets the factor on the rate of moves from remote gateways to those of the client's zone. */
+  void setLocalCapacityFraction(double value) {
+    if (value > localCapacityFraction) {
+      growthEndNs = clockNs.getAsLong() + GROWTH_TIME_NS;
+    }
+    localCapacityFraction = value;
   }
 
   /** Records that the client's event loop has run a tick {@code latenessNs} late. */
@@ -252,6 +270,28 @@ final class NodeHealth implements ProbeRound.Listener {
   /** Returns the clients that {@code node} last reported, or -1 if it has not. */
   int getClientCount(int node) {
     return records[node].hasLoad ? records[node].load.clientCount() : -1;
+  }
+
+  /** Returns the active node's last advertised headroom, from 0 to 1. */
+  double computeActiveHeadroom() {
+    NodeRecord record = records[activeNode];
+    return record.load.clientCount() < record.load.clientLimit()
+        ? computeAdvertisedHeadroom(record)
+        : 0;
+  }
+
+  /** Asks the active node for its load, which a client without traffic does not otherwise learn. */
+  void requestActiveLoad(int shard) {
+    int node = activeNode;
+    transport.sendProbe(
+        node,
+        Token.endOf(0, shard, 0),
+        new Message.ClientReport(false, false, 0),
+        result -> {
+          if (result != null && result.load() != null) {
+            onLoad(node, result.load());
+          }
+        });
   }
 
   @Override
@@ -464,13 +504,22 @@ final class NodeHealth implements ProbeRound.Listener {
     }
     double fraction;
     if (selector.isInLowerTier(sourceNode) != selector.isInLowerTier(targetNode)) {
-      fraction = selector.isInLowerTier(sourceNode) ? 1 : 0;
+      fraction = selector.isInLowerTier(sourceNode) ? localCapacityFraction : 0;
+      if (exceedsKnownCapacity(sourceNode, targetNode)) {
+        boolean isPoolGrowing = clockNs.getAsLong() < growthEndNs;
+        fraction *= isPoolGrowing ? 0 : localCapacityFraction * localCapacityFraction;
+      }
     } else {
       double sourceCost = sourceCount * (source.isRemoteReplica ? REMOTE_REPLICA_WEIGHT : 1);
       double targetCost = targetCount * (target.isRemoteReplica ? REMOTE_REPLICA_WEIGHT : 1);
       fraction = Math.max(0, 1 - BALANCE_TOLERANCE * targetCost / sourceCost) / 2;
     }
     return fraction * computeAdvertisedHeadroom(target) / BALANCE_TIME_S;
+  }
+
+  private boolean exceedsKnownCapacity(int remoteNode, int localNode) {
+    double capacity = REMOTE_REPLICA_WEIGHT * records[remoteNode].load.clientCount();
+    return records[localNode].load.clientCount() >= Math.max(MIN_GATEWAY_CAPACITY, capacity);
   }
 
   private static double computeAdvertisedHeadroom(NodeRecord record) {

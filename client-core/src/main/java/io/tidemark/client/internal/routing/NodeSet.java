@@ -71,6 +71,7 @@ final class NodeSet {
   /** Replaces the servers. Unchanged ones keep their connections. */
   void setServers(List<Server> servers, @Nullable String clientZone) {
     int removedMask = pool.setServers(servers, clientZone);
+    health.setLocalCapacityFraction(pool.computeLocalCapacityFraction());
     int addedMask = pool.assignSpares(clock.getTimeNs());
     NodeLink[] previousLinks = links.clone();
     linkMask = (linkMask & ~removedMask) | addedMask;
@@ -124,6 +125,10 @@ final class NodeSet {
 
   void setLocalReplicaFirst(boolean value) {
     isLocalReplicaFirst = value;
+  }
+
+  long countPreferredServers() {
+    return pool.countPreferredServers();
   }
 
   NodeSelector getSelector() {

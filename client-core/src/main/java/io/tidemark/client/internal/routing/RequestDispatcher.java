@@ -9,6 +9,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,11 @@ final class RequestDispatcher {
 
   /** Shared by the calls that have had no failure, and never modified. */
   private final RetryState initialRetryState = new RetryState();
+
+  /** The shards for which every usable node has refused a call that has not succeeded since. */
+  private final BitSet refusedShards = new BitSet();
+
+  private final BitSet servedShards = new BitSet();
 
   private int hedgeBudget = MAX_HEDGE_BUDGET;
   private long oldestCallAgeNs;
@@ -108,6 +114,20 @@ final class RequestDispatcher {
         call.transferTo(target);
       }
     }
+  }
+
+  boolean hasRefusedCall(int shard) {
+    return refusedShards.get(shard);
+  }
+
+  boolean hasServedCall(int shard) {
+    return servedShards.get(shard);
+  }
+
+  /** Resets {@link #hasRefusedCall} and {@link #hasServedCall}. */
+  void clearOutcomes(int shard) {
+    servedShards.clear(shard);
+    refusedShards.clear(shard);
   }
 
   void failCalls(TidemarkException error) {
@@ -201,6 +221,9 @@ final class RequestDispatcher {
       int node = selectNode();
       if (node == NodeSelector.NO_NODE) {
         if (!isHedge && retryState.hasFailures()) {
+          if (retryState.hasFailedOnAll(nodes.getSelector().getUsableMask())) {
+            refusedShards.set(shard);
+          }
           nextActionNs = nowNs + retryState.endRound();
         }
         return;
@@ -246,6 +269,10 @@ final class RequestDispatcher {
         }
       } else if (calls.peek() == this) {
         calls.remove(); // Results mostly arrive in order, so most calls need no visit.
+      }
+      servedShards.set(shard);
+      if (lastError != null) {
+        refusedShards.clear(shard);
       }
       pendingFuture = null;
       pending.getRetryBudget().recordSuccess(isOverloadRetry());

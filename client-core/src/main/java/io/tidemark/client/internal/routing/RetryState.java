@@ -47,6 +47,11 @@ final class RetryState {
     return notVisibleCount < 2 ? SHORT_ATTEMPT_TIMEOUT_MS : LONG_ATTEMPT_TIMEOUT_MS;
   }
 
+  /** Returns whether {@code nodeMask} has nodes, and none of them was merely behind or busy. */
+  boolean hasFailedOnAll(int nodeMask) {
+    return nodeMask != 0 && (nodeMask & ~failedMask) == 0;
+  }
+
   boolean hasFailures() {
     return (getRefusedMask() | overloadedMask) != 0;
   }

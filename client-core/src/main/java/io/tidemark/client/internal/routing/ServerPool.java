@@ -1,6 +1,8 @@
 package io.tidemark.client.internal.routing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +43,8 @@ final class ServerPool {
   private final List<Member> spares = new ArrayList<>();
   private final Random random;
   private @Nullable String clientZone;
+  private long localCount;
+  private long maxZoneSize;
 
   ServerPool(Random random) {
     this.random = random;
@@ -61,7 +65,13 @@ final class ServerPool {
     }
     spares.removeIf(member -> !updateMember(member, addedServers));
     // An added gateway gets its share of the zone's connections without waiting for the rotation.
-    long localCount = servers.stream().filter(server -> !isRemote(server)).count();
+    localCount = servers.stream().filter(server -> !isRemote(server)).count();
+    maxZoneSize =
+        servers.stream()
+            .collect(groupingBy(server -> Objects.toString(server.zone()), counting()))
+            .values()
+            .stream()
+            .reduce(localCount, Math::max);
     boolean isFirstList = addedServers.size() == servers.size();
     for (Server server : addedServers.values()) {
       Member member = new Member(server);
@@ -104,6 +114,16 @@ final class ServerPool {
   /** Returns whether the client has a zone, and the server is in it. */
   boolean isLocal(Member member) {
     return clientZone != null && clientZone.equalsIgnoreCase(member.server.zone());
+  }
+
+  /** Returns the size of the client's zone relative to the largest zone, from 0 to 1. */
+  double computeLocalCapacityFraction() {
+    return (double) localCount / Math.max(1, maxZoneSize);
+  }
+
+  /** Returns the number of servers in the client's zone, or in the largest if it has none. */
+  long countPreferredServers() {
+    return localCount > 0 ? localCount : maxZoneSize;
   }
 
   boolean hasSpares() {

@@ -21,6 +21,9 @@ final class ShardRoute {
   private static final long MIN_RETURN_DELAY_NS = SECONDS.toNanos(2);
   private static final long MAX_RETURN_DELAY_NS = SECONDS.toNanos(10);
 
+  /** How many of a replica's clients an idle gateway takes per return delay. */
+  private static final double RETURN_COUNT_PER_GATEWAY = 3;
+
   private static final long NO_FAILURE = Long.MAX_VALUE;
 
   final Router nodeRouter;
@@ -92,8 +95,23 @@ final class ShardRoute {
     if (!gateways.hasActiveServer()) {
       postponeReturn();
     } else if (clock.getTimeNs() >= returnNs) {
-      moveTo(gateways);
+      if (ThreadLocalRandom.current().nextDouble() < computeReturnProbability(gateways.nodes)) {
+        moveTo(gateways);
+      } else {
+        gateways.nodes.getHealth().requestActiveLoad(shard);
+        postponeReturn();
+      }
     }
+  }
+
+  private double computeReturnProbability(NodeSet gateways) {
+    int replica = nodeRouter.nodes.getSelector().getActiveNode();
+    if (replica == NodeSelector.NO_NODE) {
+      return 1;
+    }
+    int clientCount = Math.max(1, nodeRouter.nodes.getHealth().getClientCount(replica));
+    double capacity = RETURN_COUNT_PER_GATEWAY * gateways.countPreferredServers();
+    return capacity * gateways.getHealth().computeActiveHeadroom() / clientCount;
   }
 
   private Router useTarget() {
@@ -110,10 +128,12 @@ final class ShardRoute {
         || (request instanceof Request.Wait && (mode == Mode.DISCOVERED || mode == Mode.UNKNOWN));
   }
 
-  /** A failure ends only when a gateway accepts a stream, so that a failed return is brief. */
+  /**
+   * A failure ends only when a gateway serves a stream or read, so that a failed return is brief.
+   */
   private void checkPool(Router gateways) {
-    boolean isServed = streams.isEmpty();
-    boolean isRefused = false;
+    boolean isRefused = streams.isEmpty() && gateways.dispatcher.hasRefusedCall(shard);
+    boolean isServed = streams.isEmpty() && !isRefused && gateways.dispatcher.hasServedCall(shard);
     boolean needsNodes = false;
     for (ShardStream stream : streams) {
       needsNodes |= stream.needsNodes();
@@ -159,6 +179,7 @@ final class ShardRoute {
       return;
     }
     newTarget.connectOnce();
+    newTarget.dispatcher.clearOutcomes(shard);
     for (ShardStream stream : List.copyOf(streams)) {
       previous.streams.remove(stream);
       newTarget.adoptStream(stream);

@@ -8,6 +8,7 @@ import io.tidemark.client.internal.routing.NodeSelector.NodeState;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.wire.Message;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,6 +35,10 @@ class PoolBalanceTest {
   private Random random;
   private long nowNs = SECONDS.toNanos(10);
   private int connectCount;
+  private int maxClientCount;
+
+  /** The consumers that each gateway of zones b and c has from its own zone. */
+  private int otherZoneClientCount;
 
   /** Whether consumers have so many events that only their active gateway sends them. */
   private boolean isBusy;
@@ -48,6 +54,7 @@ class PoolBalanceTest {
     void applyGateways() {
       int removedMask = pool.setServers(gateways, "a");
       listNodes(removedMask).forEach(node -> setState(node, NodeState.UNUSABLE));
+      health.setLocalCapacityFraction(pool.computeLocalCapacityFraction());
       int addedMask = pool.assignSpares(nowNs);
       listNodes(addedMask).forEach(node -> setState(node, NodeState.FIRST_CONNECT));
       listNodes(addedMask).forEach(this::applyZone);
@@ -75,7 +82,10 @@ class PoolBalanceTest {
     @Override
     public void sendProbe(
         int node, Token token, Message.ClientReport report, Consumer<Result> listener) {
-      int clientCount = clientCounts.getOrDefault(pool.getMember(node).server, 0);
+      ServerPool.Member member = pool.getMember(node);
+      int clientCount =
+          clientCounts.getOrDefault(member.server, 0)
+              + (pool.isRemote(member) ? otherZoneClientCount : 0);
       var load = new Message.Load(clientCount, LoadLimit.UNLIMITED, 0, 0, 0);
       responses.add(
           () -> {
@@ -148,6 +158,35 @@ class PoolBalanceTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
+  void consumersReturnToAZoneAsItsGatewaysAppear(long seed) {
+    isBusy = true;
+    startFleet(seed, 0);
+    otherZoneClientCount = CLIENT_COUNT / POOL_SIZE;
+    run(20);
+    addGateways("a", 1);
+    run(40);
+    assertThat(maxClientCount).as("with one gateway").isLessThanOrEqualTo(25);
+    for (int count = 1; count < POOL_SIZE; count++) {
+      addGateways("a", 1);
+      run(3);
+    }
+    run(120);
+    assertThat(maxClientCount).as("while the pool grows").isLessThanOrEqualTo(25);
+    assertLoad(CLIENT_COUNT, 6, 11);
+  }
+
+  @Test
+  void consumersReturnToAPoolThatStaysSmallerThanTheOthers() {
+    isBusy = true;
+    startFleet(1, 0);
+    run(20);
+    addGateways("a", POOL_SIZE / 2);
+    run(600);
+    assertLoad(CLIENT_COUNT, 14, 19);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
   void busyConsumersSpreadTheirOneStream(long seed) {
     isBusy = true;
     startFleet(seed, POOL_SIZE);
@@ -189,6 +228,7 @@ class PoolBalanceTest {
               .forEach(
                   node -> clientCounts.merge(client.pool.getMember(node).server, 1, Integer::sum));
         }
+        maxClientCount = Math.max(maxClientCount, Collections.max(clientCounts.values()));
       }
     }
   }
