@@ -67,6 +67,8 @@ Replicas' links get their relief from [pacing](link-pacing.md) instead: their Ra
 The best trade is two entries in flight: a third fewer packets and 0.5 cores less per shard, for 1.1 ms at p50 and about 2 ms at p99. It changes only the capture, and no peer message.
 Apply it if cores become scarcer than milliseconds. It has not been tested under faults.
 
+On 16 shards with noisy hosts, commits then took 12.6 / 58 ms beside the model's floor of 7 / 52. The tail is the hosts'. The median's gap is about the half round that MySQL's commit stage adds, and the threads' wake-ups.
+
 ## Serial dependencies
 
 From MySQL 9.3 a replica has at least one applier worker, and its coordinator spins while that worker is busy and the next transaction is independent. It sleeps if the transaction depends on the previous one.

@@ -25,6 +25,23 @@ The roofline is the election timeout, three round trips for the election, and a 
 
 Connections did not stay on the frozen primary: the data source aborts them when a successor is announced. The backlog takes about 2 s to drain, at some 2,300 tx/s, probably because the new primary's capture has not been compiled yet.
 
+## A rolling restart and its switchover
+
+In the same runs, a second shard had `rolling-restart`. Each node took 19 s to serve again. The measured time covered both replicas' restarts and ended before the switchover, whose times are from the logs. The product is the same in both columns.
+
+| ms | Roofline | 8d554c12 | The later build |
+| --- | --- | --- | --- |
+| The worst second's commit p99 | 15 | 37, 51 | 48, 46, 46 |
+| The worst second's read-back p99 | 25 | 106, 79 | 102, 101, 66 |
+| From the transfer to the new leader | 10 | 61, 71 | 64, 74, 63 |
+| From there to the new primary | 5 | 148, 140 | 126, 137, 160 |
+
+**The target of 100 ms is just missed, and the switchover is no shorter than before.** The worst second is the one in which the second replica stops, and its consumers move to the first, which has served for under a second.
+A stopping node announces that it no longer serves, but does not wait for its consumers to leave. We did not try that, nor a wait in which the restarted node warms up.
+
+Three traced promotions on an overloaded machine give only proportions. Attaching the capture took 78% and 84% of a JVM's first promotion, and 48% of a second one. The catalog read alone took 42% and 30%, against 18%.
+Every promotion in a rolling restart or a return to a zone is a first one, so loading the capture's classes on replicas is the next thing to try.
+
 ## Flow control behind one slow replica
 
 In a fleet, a shard with 1,822 tx/s committed about 190 too few while its primary was idle. That is a tenth, and the reserve for a replica that catches up is a tenth.

@@ -37,6 +37,11 @@ A local cluster's seeds are all in zone `a`. Rotating them would have changed wh
 `PlacementSimulationTest` runs the production role machine of 48 and 200 shards by equal virtual clocks, each without any other shard. A zone is lost and returns. Each of its shards then moves exactly once, and no four moves start within half a second.
 The idle cost is about 35 bytes in each status report between peers. `PrimaryPlacementIT` and the fault profile `zones` run real processes.
 
+The profile's ten faults ran once each on 4 busy cores, and broke no promise. Commits paused for 0.6 to 1.5 s in eight. One pause of 8.2 s came before the move, when all three MySQL servers stopped responding at once.
+In one of 4.0 s, refusing writes timed out, and restoring an XA transaction took 2 s. With two shards, the load never caught up on those cores, so the profile has one.
+
+Reading the code found a fault before any run did: an error of the query for long transactions would have failed the primary over. MySQL's listing of sessions is known to fail while a statement has a character outside utf8mb3. The move now waits instead.
+
 On 16 shards with very noisy hosts, the handover from slow primaries moved 14 shards within five minutes, so nearly all were excluded from their preferred node for the next hour. There, speed decides the placement and not the zones.
 
 Other tests turn balancing off in `TestCluster`, because they attribute each change of a primary to their own steps. Their assertions are unchanged.

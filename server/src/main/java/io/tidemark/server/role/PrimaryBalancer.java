@@ -143,7 +143,7 @@ final class PrimaryBalancer {
     return next;
   }
 
-  /** MySQL fails to list its transactions while one has a character outside utf8mb3. */
+  /** The query can fail on a healthy server, as for a statement's character outside utf8mb3. */
   private boolean mayHaveLongSession() {
     try {
       return context.fence().hasSessionOlderThan(MAX_SESSION_AGE);
