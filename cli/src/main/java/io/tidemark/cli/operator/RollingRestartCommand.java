@@ -117,7 +117,9 @@ public final class RollingRestartCommand extends BaseCommand {
         continue;
       }
       restartNode(client, node, directory);
-      if (!Polling.waitUntil(timeout, () -> client.fetchStatus(node.id()).role().isServing())) {
+      // One that did not serve before may have diverged, and must not stop the voters' restart.
+      if (node.role().isServing()
+          && !Polling.waitUntil(timeout, () -> client.fetchStatus(node.id()).role().isServing())) {
         throw new CommandException(
             "stopped, because the observer " + node.id() + " does not serve after its restart");
       }

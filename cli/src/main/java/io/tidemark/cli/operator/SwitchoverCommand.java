@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,10 @@ public final class SwitchoverCommand extends BaseCommand {
     NodeStatus previous = awaitPrimary(client, SEARCH_TIMEOUT, primary -> true).orElse(null);
     String previousId = (previous == null ? client.getPrimary(shard) : previous).id();
     if (previousId.equals(targetId)) {
+      if (client.getConfig().adminKey() != null) {
+        // Starts placement.switchover_hold.
+        client.sendAdminRequest(previousId, "/v1/admin/switchover", Map.of("target", previousId));
+      }
       printResult("Node " + previousId + " is already the primary of shard " + shard);
       return;
     }

@@ -72,6 +72,8 @@ class PrimaryPlacementIT {
   void keepsAnOperatorsChoiceUntilARollingRestart() throws Exception {
     cluster.switchOver("s0-a");
     waitForDetail("s0-a", "s0-c waits for placement.switchover_hold");
+    assertThat(cluster.runCommand("switchover", "--shard=0", "--to=s0-a").stdout())
+        .contains("already the primary");
     List<Long> previousPids = cluster.getStatuses().stream().map(NodeStatus::pid).toList();
 
     CommandResult result = cluster.runCommand("rolling-restart", "--parallel=2");

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record PlacementStatus(boolean isPreferred, @Nullable Hold hold) {
   /**
-   * An operator ended {@code term} by a switchover.
+   * An operator requested a switchover in {@code term}.
    *
    * @param targetId the node that the operator named, if any
    */

@@ -71,7 +71,8 @@ final class PrimaryBalancer {
   }
 
   /**
-   * Records that an operator's switchover, to {@code targetId} if given, has ended {@code term}.
+   * Records that an operator's switchover, to {@code targetId} if given, was served in {@code
+   * term}.
    */
   void holdPrimary(long term, @Nullable String targetId) {
     hold.startHold(new PlacementStatus.Hold(term, targetId));

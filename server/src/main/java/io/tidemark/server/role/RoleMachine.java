@@ -102,9 +102,11 @@ public final class RoleMachine {
     }
     RoleState previous = state;
     state = request.runStep(state);
+    boolean isPinned =
+        request.hasTarget(context.nodeId())
+            && !context.nodeId().equals(context.getPlacement().preferredNodeId());
     if (previous instanceof Primary primary
-        && request.hasTransferred()
-        && !state.equals(previous)) {
+        && (isPinned || (request.hasTransferred() && !state.equals(previous)))) {
       balancer.holdPrimary(primary.getTerm(), request.getRequestedId());
     }
     state = balancer.runStep(state, /* isOtherSwitchoverRunning= */ true);

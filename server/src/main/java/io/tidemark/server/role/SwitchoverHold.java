@@ -23,19 +23,18 @@ final class SwitchoverHold {
     deadline = context.startDeadline(context.getPlacement().settings().switchoverHold());
   }
 
-  /** Ignores a hold that it has had before. */
   void startHold(PlacementStatus.Hold newHold) {
-    if (newHold.term() > lastHoldTerm) {
-      lastHoldTerm = newHold.term();
-      hold = newHold;
-      deadline = context.startDeadline(context.getPlacement().settings().switchoverHold());
-    }
+    lastHoldTerm = newHold.term();
+    hold = newHold;
+    deadline = context.startDeadline(context.getPlacement().settings().switchoverHold());
   }
 
   /** Returns this node's hold, after it has copied or ended one. */
   PlacementStatus.@Nullable Hold updateHold(PrimaryPlacement placement) {
     listPeerHolds()
-        .filter(peerHold -> context.nodeId().equals(peerHold.targetId()))
+        .filter(
+            peerHold ->
+                peerHold.term() > lastHoldTerm && context.nodeId().equals(peerHold.targetId()))
         .forEach(this::startHold);
     ConsensusState consensus = context.consensus().getState();
     boolean isPreferredLeading =

@@ -177,6 +177,20 @@ class PlacementSimulationTest {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void switchoverToTheCurrentPrimaryHoldsIt(RepetitionInfo repetition) {
+    startShard(0, 1, repetition.getCurrentRepetition(), ZONE_B);
+    restartNode("b");
+    runForSeconds(3);
+    String zone = getPrimaryZone();
+    getNode(zone).roleMachine.requestSwitchover(zone);
+    runForSeconds(100);
+    assertThat(getPrimaryZone()).isEqualTo(zone).isNotEqualTo("b");
+
+    runForSeconds(30);
+    assertThat(getPrimaryZone()).isEqualTo("b");
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void staysWhileNodesDisagreeOnThePreferredZone(RepetitionInfo repetition) {
     startShard(0, 1, repetition.getCurrentRepetition(), ZONE_B);
     Machine primary = getNode("b").machine;
