@@ -133,7 +133,10 @@ public final class ClusterKeys {
       lastQuota = quota;
     }
     if (lastQuota == null) {
-      throw new CommandException("no shard has a service key named '" + name + "'");
+      throw new CommandException(
+          "no shard has a service key named '"
+              + name
+              + "'; of the built-in keys, only 'default' can have a quota");
     }
     return lastQuota;
   }

@@ -1,6 +1,7 @@
 package io.tidemark.it.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.ClientConfig;
@@ -28,6 +29,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -147,6 +149,15 @@ class OverloadIT {
 
   @Test
   void rejectsInvalidQuotas() throws Exception {
+    String nodeId = cluster.waitForPrimary(0).id();
+    AdminClient admin = new AdminClient(cluster.getClientConfig());
+    for (Object value : List.of(0.5, "1", 1L << 61)) {
+      var body =
+          Map.of(
+              "key_id", "default", "version", value, "reads_per_second", 1, "bytes_per_second", 0);
+      assertThatThrownBy(() -> admin.sendAdminRequest(nodeId, "/v1/admin/keys/quota", body))
+          .hasMessageContaining("version");
+    }
     assertThat(cluster.runCommand("keys", "limit", "missing", "--reads=1").stderr())
         .contains("no shard has a service key named 'missing'");
     assertThat(cluster.runCommand("keys", "limit", "default", "--bytes=10").exitStatus())

@@ -3,7 +3,6 @@ package io.tidemark.server.admin;
 import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
-import io.tidemark.protocol.json.Json;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.http.ApiRequest;
@@ -29,6 +28,7 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
   static final String REVOKE_PATH = KEYS_PATH + "/revoke";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceKeyRoutes.class);
+  private static final Duration MAX_QUOTA_VERSION_LEAD = Duration.ofDays(1);
   private static final long COMMIT_TIMEOUT_SECONDS = 10;
   private static final Duration MAX_LIST_STALENESS = Duration.ofSeconds(2);
 
@@ -76,9 +76,23 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
   }
 
   private CompletableFuture<ApiResponse> setQuota(ApiRequest request) {
-    request.parseBody(List.of("key_id", "version", "reads_per_second", "bytes_per_second"));
+    JsonBody body =
+        request.parseBody(List.of("key_id", "version", "reads_per_second", "bytes_per_second"));
     KeyQuota quota =
-        ApiRequest.parseValue("body", () -> Json.fromBytes(request.getBody(), KeyQuota.class));
+        ApiRequest.parseValue(
+            "body",
+            () ->
+                new KeyQuota(
+                    body.getString("key_id"),
+                    body.getLong("version"),
+                    body.getLong("reads_per_second"),
+                    body.getLong("bytes_per_second")));
+    if (quota.version() > System.currentTimeMillis() + MAX_QUOTA_VERSION_LEAD.toMillis()) {
+      throw ApiRequest.createInvalidError(
+          "version is "
+              + quota.version()
+              + "; expected at most the epoch milliseconds of a day from now");
+    }
     if (!consensus.isEnabled(NodeCapability.LOG_FORMAT_3)) {
       throw ApiRequest.createInvalidError("upgrade all nodes of the shard to use quotas");
     }

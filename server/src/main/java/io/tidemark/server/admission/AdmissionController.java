@@ -67,6 +67,7 @@ public final class AdmissionController implements AutoCloseable {
   final LongSupplier clockNs;
   final Timer timer;
   final Random random;
+  final SharedDebt primaryDebt = new SharedDebt();
   final CatchUpScheduler scheduler = new CatchUpScheduler();
   final LongAdder liveEventBytes = new LongAdder();
   final LongAdder catchUpEventBytes = new LongAdder();

@@ -183,7 +183,7 @@ public final class AdmittedSubscription implements ServerSubscription {
       resumeToken = delivery.getResumeToken();
       snapshot = delivery.getSnapshot();
       lastDeliveryNs = nowNs;
-      usage.recordEvents(delivery.getEventCount());
+      usage.recordEvents(delivery.getEventCount(), delivery.getByteCount());
       (isLowerClass ? controller.catchUpEventBytes : controller.liveEventBytes)
           .add(delivery.getByteCount());
     }
@@ -230,7 +230,10 @@ public final class AdmittedSubscription implements ServerSubscription {
     if (nowNs - wakeUpTimeNs < 0) {
       return true;
     }
-    long debtNs = Math.max(quota.getEventDelayNs(), controller.quorum.getReadDebtNs());
+    long debtNs =
+        Math.max(
+            quota.getEventDelayNs(),
+            controller.primaryDebt.computeDelayNs(controller.quorum.getReadDebtNs(), nowNs));
     if (debtNs == 0 && (hasBacklog || !quota.wasInDebtRecently(nowNs))) {
       return false;
     }

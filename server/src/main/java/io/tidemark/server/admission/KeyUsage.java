@@ -78,9 +78,9 @@ public final class KeyUsage {
     getLimiter().recordSentBytes(byteCount);
   }
 
-  void recordEvents(int count) {
+  void recordEvents(int count, int byteCount) {
     eventCount.add(count);
-    getLimiter().recordEvents(count);
+    getLimiter().recordEvents(count, byteCount);
   }
 
   /** Follows the quota of {@code candidate} if it has replaced a revoked key of the same name. */

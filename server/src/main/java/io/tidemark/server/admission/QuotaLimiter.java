@@ -31,6 +31,10 @@ final class QuotaLimiter {
   /** The reads that sent events will cause. Those arrive too late to stop the next events. */
   private final @Nullable RateLimiter expectedReads;
 
+  /** The part of {@link #bytes} that is no reason to refuse a read, such as a large event's. */
+  private final @Nullable RateLimiter eventBytes;
+
+  private final SharedDebt sharedDebt = new SharedDebt();
   private final LongAdder intervalReadCount = new LongAdder();
   private long intervalEventCount;
   private long intervalStartNs;
@@ -43,6 +47,7 @@ final class QuotaLimiter {
     reads = createLimiter(quota.readsPerSecond());
     expectedReads = createLimiter(quota.readsPerSecond());
     bytes = createLimiter(quota.bytesPerSecond());
+    eventBytes = createLimiter(quota.bytesPerSecond());
     intervalStartNs = clockNs.getAsLong();
     lastDebtNs = intervalStartNs - MAX_DEBT_NS;
   }
@@ -51,7 +56,7 @@ final class QuotaLimiter {
     if (reads != null) {
       intervalReadCount.add(keyCount);
     }
-    return getDebtNs(bytes) <= MAX_DEBT_NS
+    return getDebtNs(bytes) - getDebtNs(eventBytes) <= MAX_DEBT_NS
         && (reads == null || reads.tryAcquire(keyCount, MAX_DEBT_NS));
   }
 
@@ -61,7 +66,10 @@ final class QuotaLimiter {
     }
   }
 
-  void recordEvents(int eventCount) {
+  void recordEvents(int eventCount, int byteCount) {
+    if (eventBytes != null) {
+      eventBytes.reserveDelayNs(byteCount);
+    }
     if (expectedReads != null && eventCount > 0) {
       expectedReads.reserveDelayNs(predictReads(eventCount));
     }
@@ -74,7 +82,13 @@ final class QuotaLimiter {
 
   /** Returns how long the key's events must wait. */
   long getEventDelayNs() {
-    long debtNs = Math.max(getDebtNs(reads), Math.max(getDebtNs(expectedReads), getDebtNs(bytes)));
+    if (reads == null && bytes == null) {
+      return 0;
+    }
+    long sharedNs = Math.max(getDebtNs(reads), getDebtNs(bytes));
+    long debtNs =
+        Math.max(
+            getDebtNs(expectedReads), sharedDebt.computeDelayNs(sharedNs, clockNs.getAsLong()));
     if (debtNs > 0) {
       lastDebtNs = clockNs.getAsLong();
     }

@@ -86,6 +86,15 @@ public final class JsonBody {
     return findNumber(name, Long.MAX_VALUE);
   }
 
+  /** Like {@link #findLong}, for a required field. */
+  public long getLong(String name) {
+    Long value = findLong(name);
+    if (value == null) {
+      throw createInvalidError("field '" + name + "' is missing");
+    }
+    return value;
+  }
+
   /** Returns the required field {@code name}, an array of strings. */
   public List<String> getStrings(String name) {
     checkArray(name);

@@ -178,6 +178,39 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void otherReadsOfAKeyDoNotStopItsEvents() {
+    Principal principal = simulation.getPrincipal("key");
+    principal.setQuota(new KeyQuota("default", 1, 1000, 0));
+    KeyUsage usage = simulation.controller.getUsage(principal);
+    usage.admitRead(1100);
+    simulation.stepAction =
+        () -> {
+          usage.getLimiter().tryAdmitRead(1);
+          usage.getLimiter().tryAdmitRead(1);
+        };
+    List<Subscriber> subscribers = simulation.addSubscribers(1, "key", 0);
+
+    simulation.runSeconds(20);
+
+    assertThat(countEvents(subscribers)).isBetween(2000L, 20_000L);
+  }
+
+  @Test
+  void admitsTheReadBackOfAnEventThatExceedsTheByteQuota() {
+    Principal principal = simulation.getPrincipal("key");
+    principal.setQuota(new KeyQuota("default", 1, 0, KeyQuota.MIN_BYTES_PER_SECOND));
+    KeyUsage usage = simulation.controller.getUsage(principal);
+    usage.recordEvents(1, 4 << 20);
+    usage.recordSentBytes(4 << 20);
+
+    assertThat(usage.getLimiter().tryAdmitRead(1)).isTrue();
+    assertThat(usage.getLimiter().getEventDelayNs()).isGreaterThan(60_000 * MS);
+
+    usage.recordSentBytes(1 << 20);
+    assertThat(usage.getLimiter().tryAdmitRead(1)).isFalse();
+  }
+
+  @Test
   void refusesReadsFarBeyondTheQuota() {
     Principal principal = simulation.getPrincipal("key");
     principal.setQuota(new KeyQuota("default", 1, 100, 0));

@@ -152,6 +152,7 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
   double linkRate = 1e9;
   boolean isPrimary;
   boolean hasPeers = true;
+  Runnable stepAction = () -> {};
 
   /** The part of each round trip that no traffic causes. */
   LongSupplier foreignDelayNs = () -> MS;
@@ -209,6 +210,7 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
     for (int step = 0; step < delaysMs.length; step++) {
       nowNs += MS;
       gatePosition++;
+      stepAction.run();
       receivedBytes += transmitBytes();
       delaysMs[step] = getQueueDelayMs();
       while (!tasks.isEmpty() && tasks.element().timeNs() <= nowNs) {
