@@ -23,6 +23,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Catching up from far behind](decisions/client-backpressure.md)
 - [The client's Netty and Jackson](decisions/client-dependencies.md)
 - [Compact frames](decisions/compact-frames.md)
+- [The cost of a read-back on gateways and consumers](decisions/hot-path.md)
 - [Row filters and column selection](decisions/selections.md)
 - [Choosing a replica, and hedged reads](decisions/client-routing.md)
 - [Gateway pools](decisions/gateway-pools.md)

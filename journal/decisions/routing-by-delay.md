@@ -67,7 +67,7 @@ A first attempt at 1,458 tx/s was void: its eight writers could not sustain the 
 | Gateway CPU per read-back, µs | 104 to 132 | 119 to 140 |
 
 Two are the default, because no routing avoids a pause that is shorter than its detection, and the fleet's hosts cause such pauses. The consumers' CPU and the gateways' packets were not measured,
-and neither was a full fleet. A duplicate batch is still decoded before it is dropped.
+and neither was a full fleet. A duplicate batch is still decoded before it is dropped. [A busy consumer's second gateway is a standby](hot-path.md).
 
 A client that cannot carry both streams suspends the second. That also happened in the first case of each run, while the consumers' JVM was cold, so its first 5 s were no better than with one gateway (71 to 78).
 
