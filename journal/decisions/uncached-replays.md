@@ -83,7 +83,7 @@ Outside the failover's three seconds, each second's read-back p99 was 30 to 60 m
 ## The age of a row
 
 `read.max_cache_age` drops the rings' addresses and the index's positions of 16 steps ago. That adds one comparison to a lookup. A written row is always new, and one that is only read misses
-once per period, as it does once per lap of the ring. A `where` entry that the log keeps rewriting does not age.
+once per period, as it does once per lap of the ring. A `where` entry ages from its query: the log rewrites that of a queue all the time, and it would otherwise omit an unlogged row for good.
 
 ## Not done
 

@@ -33,7 +33,7 @@ final class CacheContents {
       if (effect instanceof Cascade cascade
           && store.getVersions().tryRecordCascade(table, cascade.values(), sequence)) {
         table.cascadeSequence = sequence;
-        whereIndex.applyCascade(table, cascade, sequence);
+        whereIndex.applyCascade(table, cascade);
       } else {
         store.defineTable(table.schema, table.policy, sequence);
       }
@@ -57,6 +57,6 @@ final class CacheContents {
     } else {
       store.removeRecord(table.id, put.key());
     }
-    whereIndex.applyPut(table, put, sequence);
+    whereIndex.applyPut(table, put);
   }
 }

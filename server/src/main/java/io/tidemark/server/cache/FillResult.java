@@ -65,8 +65,7 @@ record FillResult(CacheFill fill, @Nullable Key whereValues, RowSet rows, long l
                   .toList();
       putUnchangedRows(contents.store, table, keys, laterEffects);
       if (whereValues != null && isNormalized(whereValues)) {
-        contents.whereIndex.admitEntry(
-            table, whereValues, keys, laterEffects, sequence, fill.isLive);
+        contents.whereIndex.admitEntry(table, whereValues, keys, laterEffects, fill.isLive);
       }
     }
   }

@@ -73,6 +73,7 @@ final class RowStore {
   private final LastChangeIndex lastChanges;
   private final DependencyVersions versions;
   private long nextId;
+  private long ageStep;
 
   /** The last changes up to this position are too old to be served. */
   private long expiredPosition = -1;
@@ -243,6 +244,7 @@ final class RowStore {
 
   /** Ends what was stored {@link RowCache#AGE_STEP_COUNT} calls ago, counting this one. */
   void advanceAge(long position) {
+    ageStep++;
     ageMarks.add(new AgeMark(liveRecords.getEndAddress(), replayRecords.getEndAddress(), position));
     if (ageMarks.size() == RowCache.AGE_STEP_COUNT) {
       AgeMark oldest = ageMarks.remove();
@@ -250,6 +252,11 @@ final class RowStore {
       replayRecords.dropRecords(oldest.replayAddress());
       expiredPosition = oldest.position();
     }
+  }
+
+  /** Returns the number of calls of {@link #advanceAge}. */
+  long getAgeStep() {
+    return ageStep;
   }
 
   /** Makes every row unreachable, in a time that does not depend on their number. */

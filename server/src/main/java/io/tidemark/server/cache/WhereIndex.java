@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The cached results of {@code where} reads. An entry is a record of the {@link RowStore} that maps
  * the collation key of some columns' values to the primary keys of all rows that have them, in
  * order. A query creates it, and the log keeps it current. It hits only if all of its rows do, and
- * still have the values.
+ * still have the values. In place of a sequence number it has the age step of its query, which
+ * rewriting it keeps, because only a query finds a row that has entered without an event.
  *
  * <p>One thread may write while any number read under the cache's lock.
  */
@@ -46,7 +47,7 @@ final class WhereIndex {
     }
     Key collationKey = table.toCollationKey(values);
     Probe entry = collationKey == null ? null : store.findRecord(id, collationKey);
-    if (entry == null) {
+    if (entry == null || store.getAgeStep() - entry.sequence >= RowCache.AGE_STEP_COUNT) {
       return null;
     }
     CacheLookup lookup = new CacheLookup();
@@ -81,7 +82,6 @@ final class WhereIndex {
       Key values,
       List<Key> keys,
       List<CacheEffect> laterEffects,
-      long sequence,
       boolean isLive) {
     Key collationKey = table.toCollationKey(values);
     if (collationKey == null || keys.size() > MAX_KEYS_PER_ENTRY) {
@@ -102,21 +102,21 @@ final class WhereIndex {
         table.whereIds.computeIfAbsent(columns, unused -> store.allocateId()),
         collationKey,
         currentKeys,
-        sequence,
+        store.getAgeStep(),
         isLive);
   }
 
   /** Moves the row of {@code put} between the existing entries. */
-  void applyPut(CachedTable table, PutRow put, long sequence) {
+  void applyPut(CachedTable table, PutRow put) {
     table.whereIds.forEach(
         (columns, id) -> {
           Key oldValues = selectValues(table, put.before(), columns);
           Key newValues = selectValues(table, put.after(), columns);
           if (oldValues != null && !oldValues.equals(newValues)) {
-            updateEntry(table, id, oldValues, put.key(), /* isMember= */ false, sequence);
+            updateEntry(table, id, oldValues, put.key(), /* isMember= */ false);
           }
           if (newValues != null) {
-            updateEntry(table, id, newValues, put.key(), /* isMember= */ true, sequence);
+            updateEntry(table, id, newValues, put.key(), /* isMember= */ true);
           } else if (put.after() != null) {
             table.whereIds.remove(columns); // The row may have entered any entry.
           }
@@ -124,10 +124,10 @@ final class WhereIndex {
   }
 
   /** Empties the entry of an exact cascade. Other entries with its rows miss, as those rows do. */
-  void applyCascade(CachedTable table, Cascade cascade, long sequence) {
+  void applyCascade(CachedTable table, Cascade cascade) {
     Long id = table.whereIds.get(cascade.values().getColumnNames());
     if (id != null && cascade.action() != Cascade.Action.UNCERTAIN) {
-      putEntry(id, cascade.values(), List.of(), sequence, /* isLive= */ true);
+      putEntry(id, cascade.values(), List.of(), store.getAgeStep(), /* isLive= */ true);
     }
     table.whereIds.keySet().removeIf(columns -> mayAddRows(table, cascade, columns));
   }
@@ -149,8 +149,7 @@ final class WhereIndex {
     return effect instanceof Cascade cascade && !mayAddRows(table, cascade, columns);
   }
 
-  private void updateEntry(
-      CachedTable table, long id, Key values, Key key, boolean isMember, long sequence) {
+  private void updateEntry(CachedTable table, long id, Key values, Key key, boolean isMember) {
     Probe entry = store.findRecord(id, values);
     if (entry == null) {
       return;
@@ -160,7 +159,7 @@ final class WhereIndex {
     if (!tryUpdateKeys(table, keys, key, isMember)) {
       store.removeRecord(id, values);
     } else if (keys.size() != previousCount) {
-      putEntry(id, values, keys, sequence, /* isLive= */ true);
+      putEntry(id, values, keys, entry.sequence, /* isLive= */ true);
     }
   }
 
@@ -190,10 +189,10 @@ final class WhereIndex {
     return row == null ? null : table.toCollationKey(row.selectColumns(columns));
   }
 
-  private void putEntry(long id, Key values, List<Key> keys, long sequence, boolean isLive) {
+  private void putEntry(long id, Key values, List<Key> keys, long ageStep, boolean isLive) {
     RowWriter writer = new RowWriter();
     keys.forEach(key -> writer.writeBytes(key.getArray(), key.getOffset(), key.getLength()));
-    store.putRecord(id, values, writer.toKey(), sequence, DependencyVersions.NO_SLOTS, isLive);
+    store.putRecord(id, values, writer.toKey(), ageStep, DependencyVersions.NO_SLOTS, isLive);
   }
 
   private static ValueReader openKeys(Probe entry) {

@@ -6,9 +6,14 @@ import static io.tidemark.server.read.TestShard.TABLE;
 import static io.tidemark.server.read.TestShard.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.charset.Collation;
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.EncodedValues;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
 import java.util.ArrayList;
@@ -109,6 +114,39 @@ class EvictionTest {
     assertThat(cache.findRows(TABLE, createKeys(2, 3), 0)).isNotNull();
   }
 
+  /** MySQL can have a further matching row that no event has announced. */
+  @Test
+  void whereEntryExpiresAlthoughTheLogRewritesIt() {
+    Column queue = new Column("queue", ColumnType.BIGINT, false, false, 0, 0);
+    var schema = new TableSchema(TABLE, List.of(SCHEMA.getColumn(0), queue), List.of(0));
+    CachePolicy policy = CachePolicy.of(schema, index -> Collation.UNKNOWN);
+    Key values = Key.wrap(Key.of(7).toByteArray(), List.of("queue"));
+    Runnable loadEntry =
+        () ->
+            cache.completeWhereFill(
+                cache.beginFill(TABLE, List.of()),
+                values,
+                new RowSet(schema, policy, new Row[0], cache.getPosition()),
+                cache.getPosition());
+    Row row = Row.of(schema, 1, 7);
+    List<PutRow> insertAndDelete =
+        List.of(
+            new PutRow(schema, policy, row.getKey(), null, row),
+            new PutRow(schema, policy, row.getKey(), row, null));
+    commitPuts(insertAndDelete);
+    loadEntry.run();
+
+    for (int step = 0; step < RowCache.AGE_STEP_COUNT; step++) {
+      commitPuts(insertAndDelete);
+      assertThat(cache.findWhere(TABLE, values, 0)).isNotNull();
+      cache.advanceAge();
+    }
+
+    assertThat(cache.findWhere(TABLE, values, 0)).isNull();
+    loadEntry.run();
+    assertThat(cache.findWhere(TABLE, values, 0)).isNotNull();
+  }
+
   private void loadRow(long id, boolean isLive) {
     Row[] rows = {Row.of(SCHEMA, id, id < LIVE_ROW_COUNT ? "live" : "replayed")};
     cache.completeFill(
@@ -139,11 +177,15 @@ class EvictionTest {
   }
 
   private long commitRows(Row... rows) {
-    long position = transactions.size() + 1L;
     List<PutRow> puts = new ArrayList<>();
     for (Row row : rows) {
       puts.add(new PutRow(SCHEMA, POLICY, row.getKey(), null, row));
     }
+    return commitPuts(puts);
+  }
+
+  private long commitPuts(List<PutRow> puts) {
+    long position = transactions.size() + 1L;
     transactions.put(position, new DecodedTransaction(position, puts));
     cache.prepareVisible(position);
     return position;
