@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.cache.RowCache;
+import io.tidemark.server.delivery.EventSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * the overlays of batches. See journal/decisions/change-overlay.md. Thread-safe; no method blocks.
  */
 final class ReadPlanner {
-  /** A token further behind than this, about 3 s at full load, is that of a replaying consumer. */
-  private static final int MAX_LIVE_LAG = 4_096;
-
   /** Up to this many positions, the cache brings a result up to date by itself. */
   private static final int MAX_DIRECT_FILL_LAG = 512;
 
@@ -56,7 +54,7 @@ final class ReadPlanner {
 
   /** Returns false for the reads of a replay, and for the read-backs of a large transaction. */
   boolean isLive(List<ReadRequest> requests, long position) {
-    return cache.getPosition() - position <= MAX_LIVE_LAG
+    return cache.getPosition() - position <= EventSource.MAX_LIVE_LAG
         && (overlay == null
             || !overlay.getChanges().isLargeTransaction(requests.get(0).table(), position));
   }
