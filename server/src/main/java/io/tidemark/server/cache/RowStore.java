@@ -112,17 +112,19 @@ final class RowStore {
           tryReadRecord(table.id, probe)
               && (probe.segment != null || probe.sequence > table.absenceSequence);
       if (!probe.isHit) {
-        findLastChange(table, probe);
+        findLastChange(table, probe, lookup.position);
       }
     }
   }
 
-  private void findLastChange(CachedTable table, Probe probe) {
+  private void findLastChange(CachedTable table, Probe probe, long cachePosition) {
     long sequence = lastChanges.findLastChange(probe.hash);
+    long position = Sequence.getPosition(sequence);
     // An earlier entry is that of another definition, and effects after it can be unrecorded.
+    // A later one remains from before the cache's position fell, as it does at a fork.
     boolean isRecorded =
-        Sequence.getPosition(sequence)
-            > Math.max(expiredPosition, Sequence.getPosition(table.startSequence));
+        position > Math.max(expiredPosition, Sequence.getPosition(table.startSequence))
+            && position <= cachePosition;
     probe.segment = null;
     probe.rowLength = 0;
     probe.sequence = isRecorded ? sequence : LastChangeIndex.NO_SEQUENCE;

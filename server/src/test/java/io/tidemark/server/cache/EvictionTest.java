@@ -95,6 +95,24 @@ class EvictionTest {
     assertThat(isUnchanged(1, position, 0)).isFalse();
   }
 
+  /** A gateway waits on a node for the position of a last change. */
+  @Test
+  void changeThatAForkHasLostIsNoKeysLastChange() {
+    for (long id = 1; id < 10_000; id++) {
+      commitRows(Row.of(SCHEMA, id, "lost"));
+    }
+
+    cache.handleInvalidation();
+    transactions.clear();
+    cache.prepareVisible(0);
+    commitRows(Row.of(SCHEMA, 0, "defines the table"));
+
+    assertThat(cache.getPosition()).isOne();
+    assertThat(LongStream.range(1, 50_000).boxed())
+        .filteredOn(id -> cache.findLastChanges(TABLE, createKeys(id)) != null)
+        .isEmpty();
+  }
+
   @Test
   void rowExpiresUnlessItIsWrittenOrLoadedAgain() {
     long position = commitRows(Row.of(SCHEMA, 1, "old"), Row.of(SCHEMA, 2, "old"));
