@@ -44,6 +44,10 @@ A gateway does not cache a forwarded result, because its position is only an upp
 
 `CacheModelTest` and `EvictionTest` failed for each of eight removed conditions. `EvictedRowsIT` compares ten kinds of tables with MySQL, on nodes and through a gateway, and counts the queries.
 
+An independent check compared 37,740 reads with MySQL, on nodes and through a gateway with caches of 1 and 2 MiB. Its 21 tables met partition DDL, multi-level cascades, XA, savepoints, triggers,
+collated keys and rows above the cache's limit, between a failover, a switchover, an `OPTIMIZE TABLE` and a crash of MySQL. None differed, and none did across retention or a fork.
+It found that the index outlives a fork, so a key could match the entry of a lost position, for which a gateway then waited. A lookup now ignores entries beyond the cache's position.
+
 ## Measurements
 
 No answer was wrong. Every setup had too few cores, so the rates are far below the roofline, and none shows the live consumers' p99 on a healthy shard.
