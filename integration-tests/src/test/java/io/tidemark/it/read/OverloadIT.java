@@ -148,6 +148,28 @@ class OverloadIT {
   }
 
   @Test
+  void showsMetricsByKeyOnlyToTheMonitoringKeyAndKeysForAllTables() throws Exception {
+    String nodeId = cluster.waitForPrimary(0).id();
+    for (String name : List.of("prometheus", "billing")) {
+      String key =
+          cluster
+              .runCommand("keys", "create", name, "--table=none.none")
+              .assertSuccess()
+              .stdout()
+              .strip();
+      String metrics =
+          cluster
+              .sendHttpRequest(
+                  cluster
+                      .newHttpRequest(nodeId, "/metrics")
+                      .setHeader("Authorization", "Bearer " + key))
+              .body();
+      assertThat(metrics).contains("tidemark_node_role");
+      assertThat(metrics.contains("key=\"admin\"")).isEqualTo(name.equals("prometheus"));
+    }
+  }
+
+  @Test
   void rejectsInvalidQuotas() throws Exception {
     String nodeId = cluster.waitForPrimary(0).id();
     AdminClient admin = new AdminClient(cluster.getClientConfig());
