@@ -32,7 +32,8 @@ class ParsingTest(unittest.TestCase):
             self.assertEqual(list(split_lines(chunks)), lines, f"seed {seed}")
 
     def test_shard_of_the_topology_includes_its_observers(self) -> None:
-        for observers in ([], [{"id": "s0-d", "http_url": URL + "1"}]):
+        cases: list[list[dict[str, str]]] = [[], [{"id": "s0-d", "http_url": URL + "1"}]]
+        for observers in cases:
             nodes = parse_shards([{**SHARD, "observers": observers}])[0]
             expected_urls = [URL] + [observer["http_url"] for observer in observers]
             self.assertEqual([node.url for node in nodes], expected_urls)
