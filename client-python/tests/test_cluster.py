@@ -106,10 +106,13 @@ class ClusterTest(unittest.TestCase):
         for shard in (0, 1):
             self.execute_sql(
                 shard,
-                f"CREATE TABLE {self.table} (id INT PRIMARY KEY, total DECIMAL(4,2), note TEXT)",
-                f"INSERT {self.table} VALUES ({shard}, 1.5, 'a'), ({shard + 2}, 2, 'b')",
+                f"CREATE TABLE {self.table} (id INT PRIMARY KEY, total DECIMAL(4,2), note TEXT,"
+                " tenant BINARY(1) DEFAULT 0xFF)",
+                f"INSERT {self.table} (id, total, note)"
+                f" VALUES ({shard}, 1.5, 'a'), ({shard + 2}, 2, 'b')",
             )
-        select = [{"table": self.table, "where": {"total": Decimal("1.5")}, "columns": ["note"]}]
+        where = {"total": Decimal("1.5"), "tenant": b"\xff"}
+        select = [{"table": self.table, "where": where, "columns": ["note"]}]
         events = collect_events(self.client.subscribe(select=select, start="earliest"), 2)
         self.assertCountEqual(get_ids(events), [0, 1])
         self.assertEqual([event.after for event in events], [{"note": "a"}] * 2)

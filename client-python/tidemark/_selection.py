@@ -46,9 +46,9 @@ def create_selection(tables: Sequence[str], select: Select | None) -> Selection:
 
 
 def _encode_value(value: object) -> object:
-    """Return the JSON form that events have for `value`."""
+    """Return the JSON form that `select` has for `value`."""
     if isinstance(value, bytes):
-        return base64.b64encode(value).decode()
+        return {"base64": base64.b64encode(value).decode()}
     if isinstance(value, datetime) and value.tzinfo is not None:
         return str(value.astimezone(timezone.utc).replace(tzinfo=None))
     if isinstance(value, (Decimal, date, time)):

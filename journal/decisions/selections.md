@@ -20,7 +20,15 @@ twice their useful bytes plus heartbeats, on fewer server cores than 100 unfilte
 **Snapshot cursors.** A client derives each row's cursor by counting back from its batch's, and omitted rows falsify that count. A keyed table needs only
 its sign, so its chunk stays one frame. A keyless table needs the exact count, so each run of matching rows is a frame of its own (`SelectedRows`).
 
-**DDL.** A DDL event has no schema, so the stream fails at the table's next row and not at the statement. Nothing is skipped either way.
+**DDL.** A DDL event has no schema, so at first a stream failed only at the table's next row. `SchemaCheckedSubscription` now reads the definition after each statement.
+The stream is not held meanwhile, because a replica can apply a long `ALTER` hours after its event. The result can be of a later statement, so it counts only once the stream has
+reached the result's token. Logging the new definition with the statement would make the failure exact, but changes the log and wire formats.
+
+**Binary values.** They were plain base64 strings, as in events. After `VARCHAR` became `VARBINARY`, `"PAID"` was decoded as base64 and every row was omitted without an error; the reverse
+conversion did the same. Remembering the column's type in the stream does not survive a reconnect or a group's next owner. Matching both readings delivers rows that were not selected.
+So bytes have their own form, `{"base64": ...}`, and any server can refuse the mismatch without state. That also catches text or hexadecimal digits typed for a binary column.
+
+**Zeros.** Values compare by their encoding, so `0` omitted rows with a stored `-0`, as `ROUND(-0.2e0)` gives. A floating-point zero now stands for both.
 
 ## Measurements
 

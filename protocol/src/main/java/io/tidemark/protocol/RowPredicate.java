@@ -49,7 +49,7 @@ public final class RowPredicate {
           int index = schema.getColumnIndex(name);
           Set<Key> encodedValues =
               values.stream()
-                  .map(value -> value.encodeFor(schema.getColumn(index)))
+                  .flatMap(value -> value.encodeFor(schema.getColumn(index)).stream())
                   .collect(Collectors.toUnmodifiableSet());
           conditions.add(
               new Condition(index, encodedValues, Condition.computeValueMask(encodedValues)));

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -170,10 +171,31 @@ final class SelectionJson {
       case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
       case VALUE_STRING -> parser.getText();
       case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> readNumber(column);
-      default ->
-          throw createError(
-              "needs a value or an array of values for column '" + column + "' in 'where'");
+      case START_OBJECT -> readBytes(column);
+      default -> throw createValueError(column);
     };
+  }
+
+  private byte[] readBytes(String column) throws IOException {
+    if (readToken() != JsonToken.FIELD_NAME
+        || !parser.currentName().equals("base64")
+        || readToken() != JsonToken.VALUE_STRING) {
+      throw createValueError(column);
+    }
+    String text = parser.getText();
+    if (readToken() != JsonToken.END_OBJECT) {
+      throw createValueError(column);
+    }
+    try {
+      return Base64.getDecoder().decode(text);
+    } catch (IllegalArgumentException e) {
+      throw createError("has invalid base64 for column '" + column + "': " + e.getMessage());
+    }
+  }
+
+  private static TidemarkException createValueError(String column) {
+    return createError(
+        "needs a value or an array of values for column '" + column + "' in 'where'");
   }
 
   private Number readNumber(String column) throws IOException {

@@ -63,6 +63,9 @@ class SelectionTest {
           [{'table':'a.b','where':{'x':[]}}]              | column 'x'
           [{'table':'a.b','where':{'x':{'gt':1}}}]        | column 'x'
           [{'table':'a.b','where':{'x':1e9999999999}}]    | column 'x'
+          [{'table':'a.b','where':{'x':{'base64':'!'}}}]  | invalid base64 for column 'x'
+          [{'table':'a.b','where':{'x':{'base64':'','y':1}}}] | column 'x'
+          [{'table':'a.b','where':{'x':{'base64':          | not valid JSON
           [{'table':'a.b','where':'x=1'}]                 | an object for 'where'
           [{'table':'a.b','columns':[]}]                  | 'columns' needs one or more
           [{'table':'a.b','changed':'x'}]                 | 'changed'
@@ -95,7 +98,9 @@ class SelectionTest {
           FLOAT     | 0 | 0.1                    | 0.1                    | 0.10000001             | 'x'
           DOUBLE    | 0 | 1e100                  | 1e100                  | 1e99                   | 1e400
           VARCHAR   | 0 | PAID                   | 'PAID'                 | 'paid'                 | 7
-          VARBINARY | 0 | ab                     | 'YWI='                 | 'YWM='                 | '!'
+          VARBINARY | 0 | ab                     | {'base64':'YWI'}       | {'base64':'YWM='}      | 'YWI='
+          TEXT      | 0 | YWI=                   | 'YWI='                 | 'ab'                   | {'base64':'YWI='}
+          DOUBLE    | 0 | -0.0                   | 0                      | 1e-300                 | {'base64':'MA=='}
           DATETIME  | 3 | 2027-01-31 09:00:00.5  | '2027-01-31T09:00:00.50' | '2027-01-31 09:00:00' | '2027-01-31'
           """)
   void comparesValuesExactlyByTheColumnType(
@@ -121,7 +126,8 @@ class SelectionTest {
                 .where("b", LocalDate.of(2027, 1, 2))
                 .where("c", (Object) null))
         .hasToString(
-            "{'table':'shop.t','where':{'a':'YWI=','b':'2027-01-02','c':null}}".replace('\'', '"'));
+            "{'table':'shop.t','where':{'a':{'base64':'YWI='},'b':'2027-01-02','c':null}}"
+                .replace('\'', '"'));
     assertThatThrownBy(() -> TableSelection.of(TABLE).where("a", Double.NaN))
         .hasMessageContaining("column 'a'");
   }

@@ -35,20 +35,25 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs consumers with selections on one shard, directly and through a gateway with TLS. */
 @Timeout(300)
@@ -311,6 +316,183 @@ class SelectionIT {
       assertThat(readJsonUntil(corrected, end))
           .extracting(event -> event.at("/key/id").asInt())
           .containsExactly(3);
+    }
+  }
+
+  @Test
+  void whereMatchesTheStoredValueOfEveryTypeInEventsAndSnapshots() throws Exception {
+    // The column's type, the SQL of a matching and of another value, and the JSON of the filter.
+    List<String[]> cases =
+        """
+        BOOLEAN                      | TRUE                  | FALSE                 | true
+        TINYINT                      | -128                  | 127                   | -128
+        MEDIUMINT UNSIGNED ZEROFILL  | 16777215              | 1                     | "16777215"
+        BIGINT                       | -9223372036854775808  | 0                     | -9223372036854775808
+        BIGINT UNSIGNED              | 18446744073709551615  | 18446744073709551614  | 18446744073709551615
+        BIGINT UNSIGNED              | 9223372036854775808   | 9223372036854775807   | "9223372036854775808"
+        BIGINT UNSIGNED              | 1000                  | 1                     | 1e3
+        BIT(1)                       | 1                     | 0                     | true
+        BIT(64)                      | 0xFFFFFFFFFFFFFFFF    | 1                     | "18446744073709551615"
+        YEAR                         | 2027                  | 2026                  | 2027
+        DECIMAL(10,2)                | 100                   | 10                    | 100
+        DECIMAL(10,2)                | 0                     | 0.01                  | "-0.0"
+        DECIMAL(10,4)                | -0.05                 | 0.05                  | -0.050000
+        DECIMAL(30,0)                | 1e20                  | 1                     | 100000000000000000000
+        DECIMAL(65,30)               | 1.5                   | 1.05                  | 1.5
+        FLOAT                        | 0.1                   | 0.2                   | 0.1
+        FLOAT(7,2)                   | 19.99                 | 19.98                 | 19.99
+        DOUBLE(10,2)                 | 1.14                  | 1.15                  | 1.1400000000000001
+        DOUBLE                       | 1e-300                | 0                     | 1e-300
+        DOUBLE                       | -0e0                  | 1                     | 0
+        FLOAT                        | ROUND(-0.2e0)         | 1                     | -0.0
+        CHAR(8)                      | 'a  '                 | 'A'                   | "a"
+        CHAR(8) CHARSET utf32        | 'é'                   | 'e'                   | "é"
+        VARCHAR(8)                   | 'a '                  | 'a'                   | "a "
+        VARCHAR(8)                   | ''                    | NULL                  | ""
+        VARCHAR(8)                   | NULL                  | 'null'                | null
+        VARCHAR(8) CHARSET latin1    | 'Zürich€'             | 'Zurich€'             | "Zürich€"
+        VARCHAR(8) CHARSET sjis      | '東京'                | '京都'                | "東京"
+        TEXT                         | '😀"'                 | '😁"'                 | "😀\\""
+        ENUM('new', 'Payé')          | 'payé'                | 'new'                 | "Payé"
+        ENUM('1', '0')               | '0'                   | '1'                   | "0"
+        SET('a', 'b')                | 'b,a'                 | 'a'                   | "a,b"
+        JSON                         | '[1,  2.5]'           | '[1]'                 | "[1, 2.5]"
+        DATE                         | '2027-01-31'          | '2027-01-30'          | "2027-01-31"
+        TIME(2)                      | '-100:00:00.5'        | '100:00:00.5'         | "-100:00:00.5"
+        TIME                         | '9:00'                | '9:01'                | "09:00:00"
+        DATETIME(6)                  | '2027-01-31'          | '2027-01-30'          | "2027-01-31T00:00:00"
+        TIMESTAMP(3)                 | '2027-01-31 09:00:00+02:00' | NULL            | "2027-01-31 07:00:00"
+        BINARY(4)                    | 'ab'                  | 'abc'                 | {"base64": "YWIAAA=="}
+        BLOB                         | ''                    | NULL                  | {"base64": ""}
+        """
+            .lines()
+            .map(line -> line.split(" *\\| "))
+            .toList();
+    var definitions = new StringJoiner(", ");
+    var matchingValues = new StringJoiner(", ");
+    var otherValues = new StringJoiner(", ");
+    for (int index = 0; index < cases.size(); index++) {
+      definitions.add("größe" + index + " " + cases.get(index)[0]);
+      matchingValues.add(cases.get(index)[1]);
+      otherValues.add(cases.get(index)[2]);
+    }
+    cluster.executeSql(0, "CREATE TABLE shop.types (id INT PRIMARY KEY, " + definitions + ")");
+    Token start = cluster.getCommitToken(client, 0);
+    cluster.executeSql(
+        0, "INSERT shop.types VALUES (1, %s), (2, %s)".formatted(matchingValues, otherValues));
+    Token end = cluster.getCommitToken(client, 0);
+
+    var softly = new SoftAssertions();
+    for (int index = 0; index < cases.size(); index++) {
+      String selection =
+          "[{\"table\":\"shop.types\",\"where\":{\"GRÖßE%d\":%s}}]"
+              .formatted(index, cases.get(index)[3]);
+      try (Subscription snapshot = subscribe(index, selection, StartPosition.snapshotAfter(end))) {
+        softly
+            .assertThat(readSnapshotRows(snapshot, 2))
+            .extracting(row -> row.key().getLong(0))
+            .as("snapshot of %s", List.of(cases.get(index)))
+            .containsExactly(1L);
+      }
+      softly
+          .assertThat(readJsonUntil(subscribe(index, selection, StartPosition.after(start)), end))
+          .extracting(event -> event.at("/key/id").asInt())
+          .as("events of %s", List.of(cases.get(index)))
+          .containsExactly(1);
+    }
+    softly.assertAll();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          to_binary | VARCHAR(8)   | VARBINARY(8) | "PAID"                 | {"base64": "UEFJRA=="}
+          to_text   | VARBINARY(8) | VARCHAR(8)   | {"base64": "UEFJRA=="} | "PAID"
+          """)
+  void streamFailsAfterDdlBetweenTextAndBinary(
+      String name, String formerType, String newType, String formerValue, String newValue)
+      throws Exception {
+    String table = "shop." + name;
+    cluster.executeSql(
+        0, "CREATE TABLE %s (id INT PRIMARY KEY, status %s)".formatted(table, formerType));
+    StartPosition start = StartPosition.after(cluster.getCommitToken(client, 0));
+    cluster.executeSql(
+        0,
+        "INSERT " + table + " VALUES (1, 'PAID')",
+        "ALTER TABLE " + table + " MODIFY status " + newType,
+        "INSERT " + table + " VALUES (2, 'PAID')");
+    Token end = cluster.getCommitToken(client, 0);
+
+    String format = "[{\"table\":\"%s\",\"where\":{\"status\":%s}}]";
+    for (int index = 0; index < 2; index++) {
+      Subscription stream = subscribe(index, format.formatted(table, formerValue), start);
+      assertThatThrownBy(() -> readJsonUntil(stream, end)).hasMessageContaining("column 'status'");
+      StartPosition position = stream.getResumePositions().get(0);
+      Subscription resumed = subscribe(index, format.formatted(table, formerValue), position);
+      assertThatThrownBy(() -> readJsonUntil(resumed, end)).hasMessageContaining("column 'status'");
+      assertThat(readJsonUntil(subscribe(index, format.formatted(table, newValue), position), end))
+          .extracting(event -> event.at("/key/id").asInt())
+          .containsExactly(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          dropped | ALTER TABLE shop.dropped DROP tenant
+          renamed | ALTER TABLE shop.renamed RENAME COLUMN tenant TO owner
+          retyped | ALTER TABLE shop.retyped MODIFY tenant TEXT
+          swapped | RENAME TABLE shop.swapped TO shop.swapped_old, shop.swapped_new TO shop.swapped
+          """)
+  void streamFailsAfterDdlWithoutAFurtherRow(String name, String ddl) throws Exception {
+    String table = "shop." + name;
+    cluster.executeSql(
+        0,
+        "CREATE TABLE " + table + COLUMNS,
+        "CREATE TABLE " + table + "_new (id INT PRIMARY KEY)");
+    Token start = cluster.getCommitToken(client, 0);
+    String selection = "[{\"table\":\"%s\",\"where\":{\"tenant\":1}}]".formatted(table);
+    // This statement fits, also for a replay that finds the later definition when it checks it.
+    cluster.executeSql(
+        0,
+        "ALTER TABLE " + table + " ADD extra INT",
+        "INSERT "
+            + table
+            + " (id, tenant, note) "
+            + SERIES
+            + " SELECT n, 1, REPEAT('x', 500) FROM series WHERE n < 2000");
+    List<Subscription> streams = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      streams.add(subscribe(index, selection, StartPosition.after(start)));
+      streams.get(index).whenStarted().join();
+      if (index == 1) {
+        cluster.executeSql(0, ddl);
+      }
+    }
+
+    for (Subscription stream : streams) {
+      List<ChangeEvent> events = new ArrayList<>();
+      assertThatThrownBy(
+              () ->
+                  cluster.waitUntil(
+                      "the stream fails",
+                      () -> {
+                        events.addAll(stream.poll(Duration.ofMillis(100)));
+                        return false;
+                      }))
+          .hasMessageContaining("column 'tenant'");
+      assertThat(events).hasSize(2002);
+      assertThat(events.get(2001).ddl()).isEqualTo(ddl);
+    }
+    try (var lines = openHttpStream("s0-a", selection, start.toString())) {
+      for (int count = 0; count < 2002; count++) {
+        lines.readEvent();
+      }
+      assertThatThrownBy(lines::readEvent).hasMessageContaining("column 'tenant'");
     }
   }
 

@@ -8,8 +8,10 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.delivery.DeliveryScheduler;
 import io.tidemark.server.limit.FairLimit;
+import io.tidemark.server.read.GatedReads;
 import io.tidemark.server.read.ReadDispatcher;
 import io.tidemark.server.read.ShardReader;
+import io.tidemark.server.read.TokenReads;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -90,6 +92,12 @@ final class ConnectionGroup {
 
   ServedShard getShard(int shard) {
     return findForShard(shards, shard);
+  }
+
+  /** Returns reads that share this thread's dispatcher. */
+  TokenReads createReads(int shard) {
+    return new GatedReads(
+        context.serverId(), getShard(shard).reader(), executor, getDispatcher(shard));
   }
 
   ReadDispatcher getDispatcher(int shard) {

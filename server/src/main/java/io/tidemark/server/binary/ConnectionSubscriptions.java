@@ -12,6 +12,8 @@ import io.tidemark.server.change.EffectEncoder;
 import io.tidemark.server.delivery.Delivery;
 import io.tidemark.server.delivery.EventFormat;
 import io.tidemark.server.delivery.EventSource;
+import io.tidemark.server.delivery.SchemaCheckedSubscription;
+import io.tidemark.server.delivery.ServerSubscription;
 import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.security.Principal;
 import java.util.ArrayList;
@@ -31,7 +33,8 @@ final class ConnectionSubscriptions {
     final int id;
     final int shard;
     final AtomicBoolean isPollScheduled = new AtomicBoolean();
-    final AdmittedSubscription cursor;
+    final AdmittedSubscription admitted;
+    final ServerSubscription cursor;
     final @Nullable EffectEncoder effectEncoder;
     long creditBytes;
     boolean isClosed;
@@ -63,7 +66,10 @@ final class ConnectionSubscriptions {
               /* summarizesLargeTransactions= */ effectEncoder != null,
               quotaKey != null && quotaKey.id() == id ? quotaKey.keyName() : principal.getName(),
               request.selection());
-      cursor = group.context.admission().subscribe(events, parameters, this, this::schedulePoll);
+      admitted = group.context.admission().subscribe(events, parameters, this, this::schedulePoll);
+      cursor =
+          SchemaCheckedSubscription.wrapSubscription(
+              admitted, parameters, group.createReads(shard));
     }
 
     @Override
@@ -158,7 +164,7 @@ final class ConnectionSubscriptions {
 
   /** Returns whether a subscription is far behind or in a snapshot. */
   boolean hasReplay() {
-    return subscriptions.stream().anyMatch(subscription -> subscription.cursor.isReplaying());
+    return subscriptions.stream().anyMatch(subscription -> subscription.admitted.isReplaying());
   }
 
   /** Adds cache effects to the subscription {@code id}, which is about to be opened. */

@@ -47,6 +47,7 @@ public final class Delivery {
   private @Nullable SnapshotProgress snapshot;
   private boolean hasMore;
   private boolean needsEarlyHeartbeat;
+  private boolean hasDdl;
 
   /** Creates a heartbeat at {@code resumeToken}. */
   public Delivery(Token resumeToken) {
@@ -265,6 +266,15 @@ public final class Delivery {
     return needsEarlyHeartbeat;
   }
 
+  /** Notes that a selection has added a DDL event. */
+  void recordDdl() {
+    hasDdl = true;
+  }
+
+  boolean hasDdl() {
+    return hasDdl;
+  }
+
   /** Resets this instance to a heartbeat at its resume token. */
   public void clear() {
     batches.clear();
@@ -276,6 +286,7 @@ public final class Delivery {
     snapshot = null;
     hasMore = false;
     needsEarlyHeartbeat = false;
+    hasDdl = false;
   }
 
   /**

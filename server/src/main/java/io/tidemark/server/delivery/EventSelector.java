@@ -92,6 +92,9 @@ final class EventSelector {
       } else if (filter.accepts(batch.getTable(index), batch.getScope(index))) {
         var events = batch.decodeEvents(index, runEnd);
         delivery.addAccepted(BatchEncoder.encode(events, batch.getEndToken(), format), filter);
+        if (events.get(0).ddl() != null) {
+          delivery.recordDdl();
+        }
       }
       index = selectedIndexes.nextSetBit(runEnd);
     }

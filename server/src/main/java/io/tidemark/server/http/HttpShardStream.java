@@ -4,12 +4,14 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
+import io.tidemark.protocol.MultiReadResult;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.snapshot.EventCursors;
 import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.server.admission.AdmittedSubscription;
 import io.tidemark.server.delivery.BatchEncoder;
 import io.tidemark.server.delivery.Delivery;
@@ -17,15 +19,18 @@ import io.tidemark.server.delivery.EventFormat;
 import io.tidemark.server.delivery.EventReader;
 import io.tidemark.server.delivery.HeartbeatSubscription;
 import io.tidemark.server.delivery.RelaySubscription;
+import io.tidemark.server.delivery.SchemaCheckedSubscription;
 import io.tidemark.server.delivery.ServerSubscription;
 import io.tidemark.server.delivery.StreamMetrics;
 import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.delivery.UpstreamReader;
 import io.tidemark.server.limit.MemoryLease;
 import io.tidemark.server.quarantine.QuarantinedException;
+import io.tidemark.server.security.Principal;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -162,13 +167,28 @@ final class HttpShardStream implements RelaySubscription.Route, AutoCloseable {
                 isLocalSnapshot ? EventFormat.forBinary(isKeysOnly) : jsonFormat)
             .withSelection(context.query().subscription().getSelection());
     HttpBackend backend = context.backend();
-    return backend
-        .admission()
-        .subscribe(
-            Objects.requireNonNull(backend.localShards().findEvents(shard)),
-            request,
-            AdmittedSubscription.Backpressure.NONE,
-            context.onReadable());
+    ServerSubscription admitted =
+        backend
+            .admission()
+            .subscribe(
+                Objects.requireNonNull(backend.localShards().findEvents(shard)),
+                request,
+                AdmittedSubscription.Backpressure.NONE,
+                context.onReadable());
+    return SchemaCheckedSubscription.wrapSubscription(admitted, request, this::readLocally);
+  }
+
+  private CompletableFuture<MultiReadResult> readLocally(
+      Principal principal, Token token, List<ReadRequest> requests, long timeoutMs) {
+    // A gateway's lookup throws for a token that a fork has invalidated.
+    return CompletableFuture.completedFuture(token)
+        .thenApply(context.backend().localShards()::findReads)
+        .thenCompose(
+            reads ->
+                reads == null
+                    ? CompletableFuture.failedFuture(
+                        TidemarkException.of(ErrorCode.UNAVAILABLE, "no local copy has " + token))
+                    : reads.read(principal, token, requests, timeoutMs));
   }
 
   /**

@@ -37,10 +37,19 @@ public final class GatedReads implements TokenReads, AutoCloseable {
       ScheduledExecutorService executor,
       FairLimit waitingBytes,
       MemoryBudget memory) {
+    this(serverId, reader, executor, new ReadDispatcher(reader, executor, waitingBytes, memory));
+  }
+
+  /** Shares {@code dispatcher}, which is confined to {@code executor}. */
+  public GatedReads(
+      String serverId,
+      ShardReader reader,
+      ScheduledExecutorService executor,
+      ReadDispatcher dispatcher) {
     this.serverId = serverId;
     this.reader = reader;
     this.executor = executor;
-    dispatcher = new ReadDispatcher(reader, executor, waitingBytes, memory);
+    this.dispatcher = dispatcher;
   }
 
   @Override
