@@ -28,6 +28,9 @@ reached the result's token. Logging the new definition with the statement would 
 conversion did the same. Remembering the column's type in the stream does not survive a reconnect or a group's next owner. Matching both readings delivers rows that were not selected.
 So bytes have their own form, `{"base64": ...}`, and any server can refuse the mismatch without state. That also catches text or hexadecimal digits typed for a binary column.
 
+**Large rows.** Projections were copied outside the memory budget: 24 HTTP subscribers with one list of columns and a row of 30 MB ended a gateway with a heap of 512 MiB.
+The copies of events and reads now pass `LargeRowAdmission`. Sharing them among subscribers, and admitting those of snapshots, is not built.
+
 **Zeros.** Values compare by their encoding, so `0` omitted rows with a stored `-0`, as `ROUND(-0.2e0)` gives. A floating-point zero now stands for both.
 
 ## Measurements

@@ -3,6 +3,7 @@ package io.tidemark.protocol.row;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,26 +72,41 @@ public final class Projection {
     return schema;
   }
 
-  /** Returns the selected values of {@code row}, which has the source schema, or null for null. */
-  public @Nullable Row projectRow(@Nullable Row row) {
+  /**
+   * Returns the selected values of {@code row}, which has the source schema, or null for null.
+   *
+   * @param allocator returns the copy's array for its length, and can refuse it with an exception
+   */
+  public @Nullable Row projectRow(@Nullable Row row, IntFunction<byte[]> allocator) {
     if (row == null || schema.getFingerprint() == source.getFingerprint()) {
       return row;
     }
-    RowWriter writer = new RowWriter();
+    byte[] array = allocator.apply(copyValues(row, null));
+    copyValues(row, array);
+    return Row.wrap(schema, array);
+  }
+
+  /** Returns {@link #projectRow} of each element. */
+  public List<@Nullable Row> projectRows(List<@Nullable Row> rows, IntFunction<byte[]> allocator) {
+    List<@Nullable Row> projected = new ArrayList<>(rows.size());
+    rows.forEach(row -> projected.add(projectRow(row, allocator)));
+    return projected;
+  }
+
+  /** Returns the length of the selected values, and copies them unless {@code target} is null. */
+  private int copyValues(Row row, byte @Nullable [] target) {
+    int length = 0;
     ValueReader reader = row.openReader();
     for (int index = 0; index < columnIndexes.length(); index++) {
       reader.next();
       if (columnIndexes.get(index)) {
-        reader.copyValue(writer);
+        int valueLength = reader.getValueEndOffset() - reader.getValueOffset();
+        if (target != null) {
+          System.arraycopy(row.getArray(), reader.getValueOffset(), target, length, valueLength);
+        }
+        length += valueLength;
       }
     }
-    return writer.toRow(schema);
-  }
-
-  /** Returns {@link #projectRow} of each element. */
-  public List<@Nullable Row> projectRows(List<@Nullable Row> rows) {
-    List<@Nullable Row> projected = new ArrayList<>(rows.size());
-    rows.forEach(row -> projected.add(projectRow(row)));
-    return projected;
+    return length;
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /**
  * The rows of one table that a read selects, by keys or by equal values of indexed columns. A
@@ -97,23 +98,31 @@ public record ReadRequest(
 
   /** Returns {@code result}, which has whole rows, with this request's columns. */
   public ReadResult projectResult(ReadResult result) {
+    return projectResult(result, byte[]::new);
+  }
+
+  private ReadResult projectResult(ReadResult result, IntFunction<byte[]> allocator) {
     if (columns.isEmpty()) {
       return result;
     }
     Projection projection = bindColumns(result.schema(), columns);
     return new ReadResult(
-        Collections.unmodifiableList(projection.projectRows(result.rows())),
+        Collections.unmodifiableList(projection.projectRows(result.rows(), allocator)),
         projection.getSchema(),
         result.token(),
         result.nodeId(),
         result.cacheable());
   }
 
-  /** Returns {@link #projectResult} of each of {@code requests}. */
-  public static MultiReadResult projectResults(List<ReadRequest> requests, MultiReadResult result) {
+  /**
+   * Returns the projected result of each of {@code requests}, with arrays from {@code allocator}.
+   */
+  public static MultiReadResult projectResults(
+      List<ReadRequest> requests, MultiReadResult result, IntFunction<byte[]> allocator) {
     List<ReadResult> results = new ArrayList<>(requests.size());
     requests.forEach(
-        request -> results.add(request.projectResult(result.results().get(results.size()))));
+        request ->
+            results.add(request.projectResult(result.results().get(results.size()), allocator)));
     return new MultiReadResult(List.copyOf(results), result.token(), result.nodeId());
   }
 

@@ -66,7 +66,8 @@ final class ConnectionReads {
       uncountRead();
       try {
         reader.checkNoForkSince(currentHistoryId);
-        List<RowSet> results = ProjectedRows.projectResults(clientRequests, wholeRows);
+        List<RowSet> results =
+            ProjectedRows.projectResults(clientRequests, wholeRows, group.context.memory());
         if (frameType == FrameType.MULTI_READ) {
           connection.sendResults(id, currentHistoryId, results, heldRows);
           return;
@@ -338,7 +339,7 @@ final class ConnectionReads {
       connection.sendResults(
           id,
           historyId,
-          ProjectedRows.projectResults(read.requests(), results),
+          ProjectedRows.projectResults(read.requests(), results, group.context.memory()),
           HeldRows.listByRequest(read, historyId));
     }
     return results;
@@ -394,7 +395,9 @@ final class ConnectionReads {
       if (rows != null) {
         connection.sendRows(
             run.getId(),
-            columns.isEmpty() ? rows : ProjectedRows.projectRows(run.lookup.toRowSet(), columns),
+            columns.isEmpty()
+                ? rows
+                : ProjectedRows.projectRows(run.lookup.toRowSet(), columns, group.context.memory()),
             run);
       } else {
         MultiReadCodec.MultiRead read = run.copyRead(definition);

@@ -69,7 +69,11 @@ public final class BatchReader {
         request.selection() == null
             ? null
             : new EventSelector(
-                request.selection(), request.format(), filter, liveBatches.getBatchIndexes());
+                request.selection(),
+                request.format(),
+                filter,
+                liveBatches.getBatchIndexes(),
+                largeTransactions.getLargeRows());
     this.resumeToken = afterToken;
     this.onReadable = onReadable;
   }

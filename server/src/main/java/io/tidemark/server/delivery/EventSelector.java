@@ -8,6 +8,7 @@ import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.server.limit.LargeRowAdmission;
 import java.util.BitSet;
 
 /**
@@ -32,17 +33,23 @@ final class EventSelector {
   private final Selection selection;
   private final EventFormat format;
   private final BatchIndexCache indexes;
+  private final LargeRowAdmission largeRows;
   private final LongObjectMap<Binding> bindingsBySchema = new LongObjectHashMap<>();
   private final BitSet selectedIndexes = new BitSet();
   private EventFilter filter;
   private boolean isInSnapshot;
 
   EventSelector(
-      Selection selection, EventFormat format, EventFilter filter, BatchIndexCache indexes) {
+      Selection selection,
+      EventFormat format,
+      EventFilter filter,
+      BatchIndexCache indexes,
+      LargeRowAdmission largeRows) {
     this.selection = selection;
     this.format = format;
     this.filter = filter;
     this.indexes = indexes;
+    this.largeRows = largeRows;
   }
 
   /** Replaces the filter of tables. {@code changed} omits nothing while {@code isInSnapshot}. */
@@ -126,9 +133,11 @@ final class EventSelector {
   }
 
   /** Adds one or more consecutive events of {@code group}, and returns their count. */
-  private static int addRows(
+  private int addRows(
       Delivery delivery, RowGroup group, Accepted binding, int index, int endIndex, int maxBytes) {
-    EncodedBatch rows = group.encodeEvents(binding.encoding(), binding.selection());
+    // Subscribers do not share the projections of a large batch.
+    EncodedBatch rows =
+        group.encodeEvents(binding.encoding(), binding.selection(), largeRows::allocateEncoding);
     int firstRow = group.getRowIndex(index);
     long limitOffset = (long) rows.getOffset(firstRow) + maxBytes - delivery.getByteCount();
     int rowCount = 1;

@@ -2,6 +2,7 @@ package io.tidemark.server.delivery;
 
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.server.limit.LargeRowAdmission;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.security.Principal;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ public final class LargeTransactionCache {
 
   private final BatchCache cache;
   private final LargeRowCache largeRowCache;
+  private final LargeRowAdmission largeRows;
   private final Source source;
   private final ReplayQueue queue;
   // At most three per subscription: its request, the binary form of that, and a prefetch.
@@ -45,12 +47,17 @@ public final class LargeTransactionCache {
       long capacityBytes, MemoryBudget memory, Source source, ReplayQueue queue) {
     this.cache = new BatchCache(capacityBytes);
     this.largeRowCache = new LargeRowCache(memory);
+    this.largeRows = memory.getLargeRows();
     this.source = source;
     this.queue = queue;
   }
 
   BatchLoader createLoader(LargeTransaction transaction, long position) {
     return new Loader(transaction, position);
+  }
+
+  LargeRowAdmission getLargeRows() {
+    return largeRows;
   }
 
   long getCapacityBytes() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -123,16 +124,19 @@ final class RowGroup {
   }
 
   /** Returns all events of this group with the columns of {@code selection}. */
-  EncodedBatch encodeEvents(Encoding encoding, BoundSelection selection) {
+  EncodedBatch encodeEvents(
+      Encoding encoding, BoundSelection selection, IntFunction<byte[]> allocator) {
     EncodedBatch encoded = batchesByEncoding.get(encoding);
     return encoded != null
         ? encoded
         : batchesByEncoding.computeIfAbsent(
-            encoding, unused -> projectEvents(selection, encoding.format()));
+            encoding, unused -> projectEvents(selection, encoding.format(), allocator));
   }
 
-  private EncodedBatch projectEvents(BoundSelection selection, EventFormat format) {
-    List<ChangeEvent> events = getEvents().stream().map(selection::projectEvent).toList();
+  private EncodedBatch projectEvents(
+      BoundSelection selection, EventFormat format, IntFunction<byte[]> allocator) {
+    List<ChangeEvent> events =
+        getEvents().stream().map(event -> selection.projectEvent(event, allocator)).toList();
     EncodedBatch encoded = BatchEncoder.encode(events, batch.getEndToken(), format);
     memoryListener.accept(ENTRY_OVERHEAD_BYTES + encoded.getRetainedBytes());
     return encoded;

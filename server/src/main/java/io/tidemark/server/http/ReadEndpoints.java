@@ -124,7 +124,10 @@ record ReadEndpoints(ShardDirectory shards, AdmissionController admission) {
                     token,
                     ReadRequest.removeColumns(requests),
                     Math.max(0, timeout.toMillis()))
-                .thenApply(result -> ReadRequest.projectResults(requests, result)),
+                .thenApply(
+                    result ->
+                        ReadRequest.projectResults(
+                            requests, result, shards.getMemory().getLargeRows()::allocateEncoding)),
         () -> shards.getClient(request).readAsync(token, requests, getForwardingTimeout(timeout)));
   }
 

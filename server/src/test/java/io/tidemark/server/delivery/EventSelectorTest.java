@@ -3,7 +3,9 @@ package io.tidemark.server.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.TableSelection;
@@ -15,6 +17,9 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
+import io.tidemark.server.limit.LargeRowAdmission;
+import io.tidemark.server.limit.MemoryBudget;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -23,6 +28,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -35,6 +41,9 @@ class EventSelectorTest {
   private static final TableSelection ALL_ORDERS = TableSelection.of(ORDERS.getTable());
   private static final Token START = Token.endOf(1, 0, 0);
 
+  private final AtomicLong memoryClockNs = new AtomicLong();
+  private final MemoryBudget memory =
+      new MemoryBudget(20 << 20, Duration.ZERO, memoryClockNs::get, new SimpleMeterRegistry());
   private BatchIndexCache indexes = new BatchIndexCache(1 << 24);
 
   @RepeatedTest(30)
@@ -139,6 +148,25 @@ class EventSelectorTest {
   }
 
   @Test
+  void refusesCopiesOfALargeRowBeyondTheMemoryBudgetRetryably() {
+    var columns = List.of(Column.of("id", ColumnType.INT), Column.of("body", ColumnType.BLOB));
+    Row row = Row.of(new TableSchema(ORDERS.getTable(), columns, List.of(0)), 1, new byte[4 << 20]);
+    EncodedBatch batch = encodeBatch(List.of(createEvent(1, Operation.CREATE, null, row)));
+    Function<String, Token> deliverColumn =
+        name ->
+            createSelector(ALL_ORDERS.columns(name))
+                .addEvents(new Delivery(START), batch, START, batch.getEndToken(), 1000);
+
+    assertThat(deliverColumn.apply("body")).isEqualTo(batch.getEndToken());
+    assertThat(deliverColumn.apply("body")).isEqualTo(batch.getEndToken());
+    assertThatThrownBy(() -> deliverColumn.apply("body"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThat(deliverColumn.apply("id")).isEqualTo(batch.getEndToken());
+    memoryClockNs.addAndGet(LargeRowAdmission.HANDOFF_NS);
+    assertThat(deliverColumn.apply("body")).isEqualTo(batch.getEndToken());
+  }
+
+  @Test
   void reportsOmittedEventsBeforeTheRegularHeartbeat() {
     EncodedBatch batch = encodeBatch(createInserts(1));
     EventSelector selector = createSelector(ALL_ORDERS.where("tenant", 9));
@@ -189,7 +217,11 @@ class EventSelectorTest {
 
   private EventSelector createSelector(TableSelection table) {
     return new EventSelector(
-        Selection.of(table), EventFormat.forCompact(false), EventSelectorTest::isOrders, indexes);
+        Selection.of(table),
+        EventFormat.forCompact(false),
+        EventSelectorTest::isOrders,
+        indexes,
+        memory.getLargeRows());
   }
 
   private static List<ChangeEvent> createInserts(int count) {
