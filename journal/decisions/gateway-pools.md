@@ -39,6 +39,23 @@ The figures are the most and fewest streams on a gateway, for single seeds.
 **A wrong guess:** that a standby can show within 8 s that it is as fast. It needs seven samples, and three standbys share one probe a second, so the exchange removed it first.
 The two changes of the second column were not measured separately. In the steady state a consumer reconnects about once a minute.
 
+## Returning to an incomplete pool
+
+The first gateway of a pool got all consumers of its zone: from the replicas within 10 s, and from other zones with a time constant of 8 s. No client knows a gateway's capacity,
+so a remote gateway's client count, times 1.2, stands for it. The rate of returns is scaled by the pool's size relative to the largest zone's, s.
+The figures are the most streams on one gateway in `PoolBalanceTest`, for 100 busy consumers and three seeds; the final share is 8.3. One gateway runs alone for 40 s, and then one more appears every 3 s.
+
+| Rate beyond that capacity | One gateway | While the pool grows | Outcome |
+| --- | --- | --- | --- |
+| s² / 4 | At most 25 | 27 in one seed | A complete pool still lacked a stream after 120 s |
+| s³ | 16, 17, 17 | 35, 29, 34 | Consumers were still connected to the first three gateways when s reached 1 |
+| s³, and 0 for 20 s after the pool has grown | 16, 17, 16 | 18, 19, 18 | Chosen. A pool that stays at half the size still gets all of its consumers |
+
+A client on the replicas draws every 2 to 10 s, with a probability of three per gateway over its replica's client count, times the gateway's advertised headroom. That rule has a test with mock servers, but no measurement.
+
+A client that only reads stayed on gateways that were all cut off from its shard, because they let its reads wait. They now refuse, as a node without a leader does, and a read that all refuse counts as a refused stream does.
+A consumer below 1,000 events a second also kept a remote gateway for ever if its zone had only one, because it never exchanged its active and second gateway.
+
 ## Faults
 
 The campaign's profile `pools` did not reach its first fault on four cores at 200 tx/s, so it ran at 30 tx/s. Seven faults gave no wrong answer, but with all gateways frozen, consumers reached the replicas
@@ -46,7 +63,6 @@ only after 5.7 s: the 2 s of the fallback began after the 3 s in which a silent 
 
 ## Open
 
-- Only streams show that gateways refuse a shard. A client that only reads stays on gateways that respond but are all cut off from it.
-- Consumers move to the first gateway of a new pool within 10 s, however many they are. Start a pool's gateways together.
+- A new consumer starts on the gateways of its zone, however few have registered yet. Only delays then move it to another zone.
 - A client keeps its idle connections to the nodes after a fallback.
 - A gateway's live subscriptions are at one replica each, so its consumers see that replica's pauses until it moves.

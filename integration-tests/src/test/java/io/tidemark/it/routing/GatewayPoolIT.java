@@ -24,6 +24,7 @@ import io.tidemark.protocol.json.Json;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.ServiceKeyClient;
 import io.tidemark.server.admin.TopologyClient;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
@@ -159,6 +160,7 @@ class GatewayPoolIT {
   @Test
   void newConsumerFindsItsPoolWhileTheHomeShardIsFrozen() throws Exception {
     List<ClientConfig.Node> homeNodes = cluster.getClientConfig().getNodes(0);
+    Token homeToken = Token.parse(fetchToken());
     try (var consumer = new Consumer(cluster.getClientConfig().withZone("b"))) {
       consumer.waitForServer(1, "gateway b");
       for (ClientConfig.Node node : homeNodes) {
@@ -171,6 +173,20 @@ class GatewayPoolIT {
         cluster.waitUntil(
             "a gateway answers", () -> client.readAsync(event).join().nodeId().startsWith("gate"));
       }
+      Token futureToken = Token.endOf(homeToken.historyId(), 0, homeToken.position() + 1000);
+      Map<String, ?> read =
+          Map.of(
+              "token",
+              futureToken.toString(),
+              "table",
+              "shop.counters",
+              "keys",
+              List.of(Map.of("id", 1)),
+              "timeout_ms",
+              100);
+      cluster.waitUntil(
+          "the gateway refuses reads that it cannot reach, so that their clients move",
+          () -> postJson("/v1/read", read).at("/error/code").asText().equals("UNAVAILABLE"));
     } finally {
       for (ClientConfig.Node node : homeNodes) {
         cluster.signalNode(node.id(), "CONT");
@@ -325,7 +341,8 @@ class GatewayPoolIT {
     return cluster.newHttpRequest("s0-a", "/").uri(uri);
   }
 
-  private static JsonNode postJson(String path, Map<String, ?> body) throws Exception {
+  private static JsonNode postJson(String path, Map<String, ?> body)
+      throws IOException, InterruptedException {
     var request =
         createHttpRequest(path)
             .header("Content-Type", "application/json")

@@ -401,7 +401,10 @@ final class NodeHealth implements ProbeRound.Listener {
         leaveSlowNode(node, nowNs);
         return;
       }
-      if ((node == secondNode && !isSecondNodeIdle) || !records[node].comparison.isStandbyGood()) {
+      // An exchange with a second node that sends everything gains only the end of a remote stream.
+      boolean isUselessExchange =
+          node == secondNode && !isSecondNodeIdle && !selector.isInLowerTier(activeNode);
+      if (isUselessExchange || !records[node].comparison.isStandbyGood()) {
         continue;
       }
       if (drawMove(computeBalanceRate(activeNode, node))) {

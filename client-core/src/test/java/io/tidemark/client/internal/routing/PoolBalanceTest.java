@@ -69,8 +69,8 @@ class PoolBalanceTest {
       health.recordToken(Token.endOf(1, 0, nowNs / TICK_NS));
       health.setSecondNodeIdle(isBusy);
       health.onTick(true, 0);
-      int node =
-          rotation.selectNode(selector.getUsableMask() & ~selector.getNodesInUseMask(), nowNs);
+      int standbyMask = selector.getUsableMask() & ~selector.getNodesInUseMask();
+      int node = standbyMask == 0 ? NodeSelector.NO_NODE : rotation.selectNode(standbyMask, nowNs);
       if (node != NodeSelector.NO_NODE) {
         setState(node, NodeState.UNUSABLE);
         pool.replaceServer(node, nowNs);
@@ -173,6 +173,18 @@ class PoolBalanceTest {
     run(120);
     assertThat(maxClientCount).as("while the pool grows").isLessThanOrEqualTo(25);
     assertLoad(CLIENT_COUNT, 6, 11);
+  }
+
+  @Test
+  void quietConsumersReturnToTheOnlyGatewayOfTheirZone() {
+    startFleet(1, 0);
+    gateways.subList(1, gateways.size()).clear();
+    clients.subList(5, CLIENT_COUNT).clear();
+    clients.forEach(Client::applyGateways);
+    run(20);
+    Server local = addGateways("a", 1).get(0);
+    run(120);
+    assertThat(clientCounts).containsOnlyKeys(local);
   }
 
   @Test
