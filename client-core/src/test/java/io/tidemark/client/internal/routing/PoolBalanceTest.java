@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the production choice of gateways for the 100 consumers of zone a in simulated time. Each of
@@ -173,6 +174,17 @@ class PoolBalanceTest {
     run(120);
     assertThat(maxClientCount).as("while the pool grows").isLessThanOrEqualTo(25);
     assertLoad(CLIENT_COUNT, 6, 11);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "new consumers start in their zone, however few gateways it has",
+      withExceptions = AssertionError.class)
+  void newConsumersDoNotOverloadAnIncompletePool() {
+    isBusy = true;
+    startFleet(1, 1);
+    run(5);
+    assertThat(maxClientCount).isLessThanOrEqualTo(25);
   }
 
   @Test
