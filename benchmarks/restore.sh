@@ -9,7 +9,7 @@ declare -ri base_port=${2:?the first port}
 tidemark=$(dirname "$0")/../bin/tidemark
 declare -r directory tidemark
 declare -r url=file://$directory/archive client_config=$directory/source/client.json
-mkdir "$directory"
+mkdir "$directory" "$directory/archive"
 trap '"$tidemark" cluster stop --data-dir "$directory/source"' EXIT
 
 # Creates the files of a local cluster named $1 with the first port $2, without data.

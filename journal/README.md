@@ -105,6 +105,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [`backup` took a node that had missed a restore for current](bugs/backup-of-old-history.md)
 - [`backup` certified a replaced machine's data as current](bugs/backup-of-replaced-machine.md)
 - [After a fork, a backup's token was invalid](bugs/backup-token-after-fork.md)
+- [The archive trusted one clock, one backup and one mount](bugs/archive-backup-selection.md)
 - [A blocked handler stopped more than its key](bugs/blocked-handlers.md)
 - [Commands that write bundles failed on a UTF-16 file](bugs/bundles-from-utf16-files.md)
 - [A cascade took a difference outside its mark](bugs/cascade-through-undecided-key.md)

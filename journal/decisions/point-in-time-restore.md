@@ -47,5 +47,7 @@ The cost is that instance roles need another program to write `s3.yaml`. Its own
 - Eight restores of 68,293 transactions, which include the load of the table, applied 3,425, 4,687, 7,105, 5,994, 6,314, 3,737, 6,607 and 12,269 a second.
 - The last five were meant to compare worker counts, `GTID_ONLY` and the commit order. Their build had failed, so they ran the same code, and the fastest "variant" was noise.
 
-The goal of 10,000 a second is therefore not shown. The applier pays a commit and two table updates per transaction ([replica-apply-cost.md](replica-apply-cost.md)). No reader waits for a restore, so it could merge
+Three later runs on a 32-core machine without other load (`--rate 5000 --duration 25s`, 140,066 transactions) applied 7,684, 4,905 and 8,978 a second, while its vCPUs waited 162, 157 and 32 s for the host.
+
+The goal of 10,000 a second is therefore missed. The applier pays a commit and two table updates per transaction ([replica-apply-cost.md](replica-apply-cost.md)). No reader waits for a restore, so it could merge
 hundreds of transactions into one and add their GTIDs afterwards. That is the next thing to try.

@@ -12,14 +12,18 @@ import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.TopologyClient;
+import io.tidemark.server.archive.ArchivedBackup;
+import io.tidemark.server.archive.BackupArchive;
 import io.tidemark.server.archive.ShardArchive;
 import io.tidemark.server.archive.store.ObjectStore;
 import io.tidemark.server.archive.store.StoreUrl;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.log.HistoryIds;
+import io.tidemark.server.restore.ArchiveListing;
 import io.tidemark.server.restore.LogRestore;
 import io.tidemark.server.restore.RestorePlan;
 import io.tidemark.server.restore.RestoreTarget;
+import io.tidemark.server.restore.UnusableBackupException;
 import io.tidemark.server.role.DatabaseState;
 import io.tidemark.server.supervisor.MysqlConfigs;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
@@ -27,6 +31,7 @@ import io.tidemark.server.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -99,33 +104,15 @@ public final class RestoreCommand extends BaseCommand {
     NodeConfig seed = seedOptions.loadSeed();
     Path mysqlDirectory = isCheckOnly ? null : SeedOptions.prepareMysqlDirectory(seed);
     try (var spool = SpoolDirectory.create()) {
-      RestoreSource source = openSource(seed, target, spool);
-      Restore.Source backup = source.backup();
-      BackupManifest manifest = backup.manifest();
-      if (manifest != null) {
-        checkManifest(backup.describeLocation(), manifest, seed);
-      } else if (isCheckOnly) {
-        throw new CommandException(
-            backupDirectory + " has no manifest, so only a restore can verify it");
+      if (archiveUrl == null) {
+        restoreSource(
+            RestoreSource.openDirectories(
+                Objects.requireNonNull(backupDirectory), logDirectory, getSourceShard(seed), spool),
+            target,
+            seed,
+            mysqlDirectory);
       } else {
-        printProgress("Warning: the backup has no manifest, so its shard cannot be verified.");
-      }
-      if (mysqlDirectory != null) {
-        checkIsolated(seed, manifest);
-      }
-      try (RestorePlan plan = createPlan(source, target)) {
-        if (mysqlDirectory == null) {
-          backup.verifyFiles();
-          printResult("All files match their checksums.");
-        } else {
-          restoreBackup(backup, plan, seed, mysqlDirectory);
-        }
-        if (plan != null) {
-          printResult(
-              (isCheckOnly ? "The log continues the backup through " : "It has the log through ")
-                  + plan.describeTarget()
-                  + ".");
-        }
+        restoreArchive(openArchive(archiveUrl, seed, spool), target, seed, mysqlDirectory);
       }
     }
     if (!isCheckOnly) {
@@ -155,18 +142,69 @@ public final class RestoreCommand extends BaseCommand {
         Token.endOf(token.historyId(), token.shard(), token.position() - 1));
   }
 
-  private RestoreSource openSource(NodeConfig seed, RestoreTarget target, SpoolDirectory spool)
-      throws IOException {
-    String url = archiveUrl;
-    if (url == null) {
-      return RestoreSource.openDirectories(
-          Objects.requireNonNull(backupDirectory), logDirectory, getSourceShard(seed), spool);
-    }
+  private ShardArchive openArchive(String url, NodeConfig seed, SpoolDirectory spool) {
     ObjectStore store =
         parseArgument(() -> StoreUrl.parse(url, System.getenv()))
             .openStore(seed.cluster().credentialsDirectory());
-    return RestoreSource.openArchive(
-        new ShardArchive(store, getSourceShard(seed), spool.path()), target);
+    return new ShardArchive(store, getSourceShard(seed), spool.path());
+  }
+
+  /** Uses the newest backup that is intact and precedes {@code target}. */
+  private void restoreArchive(
+      ShardArchive archive, RestoreTarget target, NodeConfig seed, @Nullable Path mysqlDirectory)
+      throws IOException, InterruptedException, SQLException {
+    ArchiveListing log = ArchiveListing.load(archive, target);
+    BackupArchive backups = archive.getBackups(log.lineage().genesisId());
+    Iterator<ArchivedBackup> candidates =
+        log.selectBackups(backups.listBackups(), target).iterator();
+    while (true) {
+      try {
+        restoreSource(
+            RestoreSource.openArchive(backups, candidates.next(), log),
+            target,
+            seed,
+            mysqlDirectory);
+        return;
+      } catch (UnusableBackupException e) {
+        if (!candidates.hasNext()) {
+          throw e;
+        }
+        printProgress("Warning: " + e.getMessage() + ". Trying the previous backup.");
+      }
+    }
+  }
+
+  /** Only verifies {@code source} if {@code mysqlDirectory} is null. */
+  private void restoreSource(
+      RestoreSource source, RestoreTarget target, NodeConfig seed, @Nullable Path mysqlDirectory)
+      throws IOException, InterruptedException, SQLException {
+    Restore.Source backup = source.backup();
+    BackupManifest manifest = backup.manifest();
+    if (manifest != null) {
+      checkManifest(backup.describeLocation(), manifest, seed);
+    } else if (isCheckOnly) {
+      throw new CommandException(
+          backupDirectory + " has no manifest, so only a restore can verify it");
+    } else {
+      printProgress("Warning: the backup has no manifest, so its shard cannot be verified.");
+    }
+    if (mysqlDirectory != null) {
+      checkIsolated(seed, manifest);
+    }
+    try (RestorePlan plan = createPlan(source, target)) {
+      if (mysqlDirectory == null) {
+        backup.verifyFiles();
+        printResult("All files match their checksums.");
+      } else {
+        restoreBackup(backup, plan, seed, mysqlDirectory);
+      }
+      if (plan != null) {
+        printResult(
+            (isCheckOnly ? "The log continues the backup through " : "It has the log through ")
+                + plan.describeTarget()
+                + ".");
+      }
+    }
   }
 
   private @Nullable RestorePlan createPlan(RestoreSource source, RestoreTarget target)

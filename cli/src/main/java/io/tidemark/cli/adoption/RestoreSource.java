@@ -7,10 +7,10 @@ import io.tidemark.mysql.adoption.Restore;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.server.archive.ArchivedBackup;
 import io.tidemark.server.archive.BackupArchive;
+import io.tidemark.server.archive.DamagedArchiveException;
 import io.tidemark.server.archive.LogArchive;
-import io.tidemark.server.archive.ShardArchive;
 import io.tidemark.server.restore.ArchiveListing;
-import io.tidemark.server.restore.RestoreTarget;
+import io.tidemark.server.restore.UnusableBackupException;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +37,15 @@ record RestoreSource(Restore.Source backup, @Nullable ArchiveListing log) {
         backup, ArchiveListing.load(LogArchive.ofDirectory(logDirectory, shard, spool.path())));
   }
 
-  /** Selects the log and the backup for {@code target} from a cluster's archive. */
-  static RestoreSource openArchive(ShardArchive archive, RestoreTarget target) throws IOException {
-    ArchiveListing log = ArchiveListing.load(archive, target);
-    BackupArchive backups = archive.getBackups(log.lineage().genesisId());
-    ArchivedBackup backup = log.selectBackup(backups.listBackups(), target);
-    return new RestoreSource(new StoredBackup(backups, backup, backups.readManifest(backup)), log);
+  /** Opens {@code backup} of a cluster's archive. */
+  static RestoreSource openArchive(BackupArchive backups, ArchivedBackup backup, ArchiveListing log)
+      throws IOException {
+    try {
+      return new RestoreSource(
+          new StoredBackup(backups, backup, backups.readManifest(backup)), log);
+    } catch (DamagedArchiveException e) {
+      throw new UnusableBackupException(e.getMessage(), e);
+    }
   }
 
   private record StoredBackup(BackupArchive backups, ArchivedBackup backup, BackupManifest manifest)
@@ -59,12 +62,20 @@ record RestoreSource(Restore.Source backup, @Nullable ArchiveListing log) {
 
     @Override
     public void verifyFiles() throws IOException {
-      backups.verifyBackup(backup, manifest);
+      try {
+        backups.verifyBackup(backup, manifest);
+      } catch (DamagedArchiveException e) {
+        throw new UnusableBackupException(e.getMessage(), e);
+      }
     }
 
     @Override
     public void copyTo(Path target) throws IOException {
-      backups.downloadBackup(backup, manifest, target);
+      try {
+        backups.downloadBackup(backup, manifest, target);
+      } catch (DamagedArchiveException e) {
+        throw new UnusableBackupException(e.getMessage(), e);
+      }
     }
   }
 }

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.injection.BandwidthLimit;
 import io.tidemark.it.injection.TcpProxy;
+import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.testing.MinioServer;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.Token;
+import io.tidemark.server.archive.ArchivedBackup;
+import io.tidemark.server.archive.BackupArchive;
 import io.tidemark.server.archive.ShardArchive;
 import io.tidemark.server.archive.store.StoreUrl;
 import io.tidemark.server.config.NodeConfig;
@@ -22,7 +25,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -162,6 +168,50 @@ class ClusterArchiveIT {
                   .assertSuccess()
                   .stderr())
           .contains("Warning: the rows may differ");
+    }
+  }
+
+  @Test
+  void restoresFromThePreviousBackupIfTheNewestIsDamaged() throws Exception {
+    waitUntilArchived();
+    ShardArchive archive = openArchive();
+    BackupArchive backups = archive.getBackups(archive.listGenesisIds().get(0));
+    ArchivedBackup intact =
+        backups.listBackups().stream().reduce((older, newer) -> newer).orElseThrow();
+    var damaged =
+        new ArchivedBackup(
+            intact.timeMillis() + 1,
+            intact.minPosition(),
+            intact.maxPosition(),
+            intact.historyId());
+    String keyFormat = backups.prefix() + "backups/%s.manifest";
+    String damagedKey = keyFormat.formatted(damaged.formatName());
+    // A manifest whose parts are missing.
+    archive
+        .store()
+        .writeObject(
+            damagedKey, archive.store().readObject(keyFormat.formatted(intact.formatName())));
+    try (RestoredCluster target = createTarget()) {
+      assertThat(target.runRestore("--archive", url).assertSuccess().stderr())
+          .contains("is missing. Trying the previous backup", intact.formatName());
+    } finally {
+      archive.store().deleteObject(damagedKey);
+    }
+  }
+
+  @Test
+  void exportsEveryAlertedMetricOfTheArchive() throws Exception {
+    String rules =
+        Files.readString(Launcher.PROJECT_DIRECTORY.resolve("deploy/prometheus/alerts.yaml"));
+    List<String> names =
+        Pattern.compile("tidemark_archive_\\w+")
+            .matcher(rules)
+            .results()
+            .map(MatchResult::group)
+            .toList();
+    assertThat(names).isNotEmpty();
+    for (String name : names) {
+      assertThat(sumMetric(name)).as(name).isNotNegative();
     }
   }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a backup and the log of {@code archive --once} into a separate cluster. */
 @Timeout(900)
@@ -123,6 +124,34 @@ class PointInTimeRestoreIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The log has the position of a finding, and not that of its cause",
+      withExceptions = MissingRefusalException.class)
+  void refusesATargetBetweenAnUnloggedDifferenceAndItsFinding() throws Exception {
+    source.executeSql(
+        0,
+        "CREATE TABLE shop.labels (n INT, label TEXT CHARSET latin1 NOT NULL DEFAULT (CONCAT('d', n)))");
+    takeBackup(source.getReplicas(0).get(0).id());
+    Token beforeToken = source.getCommitToken(client, 0);
+    // MySQL logs another definition than it creates.
+    source.executeSql(
+        0, "CREATE TABLE shop.label_copies SELECT n, label, NOW(3) AS copied_at FROM shop.labels");
+    Path logFile = source.getLogFile(source.waitForPrimary(0).id());
+    source.waitUntil(
+        "a comparison finds the difference",
+        () -> Files.readString(logFile).contains("shop.label_copies on node"));
+    waitForQuarantineEnd();
+    source.waitUntilHealthy();
+    archiveLog();
+
+    target.assertRefused("earlier targets can have it too", listOptions());
+    Token causeToken = Token.endOf(beforeToken.historyId(), 0, beforeToken.position() + 1);
+    if (target.runRestore(listOptions("--until=" + causeToken)).exitStatus() == 0) {
+      throw new MissingRefusalException();
+    }
+  }
+
+  @Test
   void refusesADamagedArchiveAndOneOfAnotherLog() throws Exception {
     takeBackup(source.getReplicas(0).get(0).id());
     source.executeSql(0, "CREATE DATABASE damaged");
@@ -169,6 +198,11 @@ class PointInTimeRestoreIT {
         "has the secrets and other nodes of the original cluster",
         "--backup-dir",
         testDirectory.resolve("backup"));
+  }
+
+  /** Distinguishes the known failure from that of another assertion. */
+  private static final class MissingRefusalException extends Exception {
+    private static final long serialVersionUID = 1;
   }
 
   private static void prepareInsert(int id) throws Exception {

@@ -8,6 +8,10 @@ import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.ConfigValue;
 import io.tidemark.server.config.ShardSpec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +29,11 @@ final class ArchiveCheck {
   static TestCluster.Builder enableArchive(TestCluster.Builder builder) {
     return builder.configure(
         config -> {
+          try {
+            Files.createDirectories(getDirectory(config));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
           Map<String, Object> settings = new HashMap<>(config.settings().toPlainMap());
           settings.put("archive", Map.of("url", formatUrl(config)));
           return new ClusterConfig(
@@ -70,7 +79,10 @@ final class ArchiveCheck {
   }
 
   private static String formatUrl(ClusterConfig config) {
-    return "file://"
-        + config.credentialsDirectory().toAbsolutePath().resolveSibling(DIRECTORY_NAME);
+    return "file://" + getDirectory(config);
+  }
+
+  private static Path getDirectory(ClusterConfig config) {
+    return config.credentialsDirectory().toAbsolutePath().resolveSibling(DIRECTORY_NAME);
   }
 }

@@ -292,9 +292,9 @@ class OperatorCommandsIT {
     Files.writeString(directory.resolve("prometheus.yml"), config.replace("15s", "2s"));
     String rules =
         Files.readString(Launcher.PROJECT_DIRECTORY.resolve("deploy/prometheus/alerts.yaml"));
-    // The lag of a consumer group exists only while the group does.
+    // This cluster has no consumer group, gateway or archive.
     List<String> expectedNames =
-        Pattern.compile("(tidemark|disk)_(?!group_)\\w+")
+        Pattern.compile("(tidemark|disk)_(?!group_|gateway_|archive_)\\w+")
             .matcher(rules)
             .results()
             .map(match -> '"' + match.group() + '"')

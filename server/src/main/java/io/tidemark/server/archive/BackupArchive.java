@@ -15,11 +15,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /**
  * The backups of one log. Each is its files in compressed parts, and a manifest that is written
@@ -43,12 +45,13 @@ public record BackupArchive(ObjectStore store, String prefix) {
     void accept(Part part, byte[] content) throws IOException;
   }
 
-  /** Returns the complete backups, oldest first. */
+  /** Returns the complete backups in log order, because their times are of different clocks. */
   public List<ArchivedBackup> listBackups() throws IOException {
     return store.listNames(prefix + MANIFESTS, "").stream()
         .filter(name -> name.endsWith(MANIFEST_SUFFIX))
         .map(ArchivedBackup::parseName)
         .filter(Objects::nonNull)
+        .sorted(Comparator.comparingLong(ArchivedBackup::minPosition))
         .toList();
   }
 
@@ -107,12 +110,12 @@ public record BackupArchive(ObjectStore store, String prefix) {
     readParts(listParts(backup, manifest), (part, content) -> {});
   }
 
-  /** Deletes the backups that ended before {@code timeMillis}, including unfinished ones. */
-  void deleteBackupsBefore(long timeMillis) throws IOException {
+  /** Deletes the backups that match {@code isExpired}, including unfinished ones. */
+  void deleteBackups(Predicate<ArchivedBackup> isExpired) throws IOException {
     for (String directory : List.of(MANIFESTS, PARTS)) {
       for (String name : store.listNames(prefix + directory, "")) {
         ArchivedBackup backup = ArchivedBackup.parseName(name);
-        if (backup != null && backup.timeMillis() < timeMillis) {
+        if (backup != null && isExpired.test(backup)) {
           store.deleteObject(prefix + directory + name);
         }
       }

@@ -9,7 +9,9 @@ import io.tidemark.server.log.Lineage;
 import io.tidemark.server.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
@@ -83,30 +85,42 @@ public record ShardArchive(ObjectStore store, int shard, Path spoolDirectory) {
   }
 
   /**
-   * Deletes what no restore to {@code minTimeMillis} or later needs: the backups before the last
-   * one that precedes that time, and then the units before the checkpoint of the earliest remaining
-   * one.
+   * Deletes what no restore within {@code retention} needs: the backups before the last one that is
+   * older, and then the units before the checkpoint of the earliest remaining one. A clock that
+   * jumps ahead would expire everything, so it also keeps as many backups as one per {@code
+   * backupInterval} gives in that time.
    */
-  public void pruneBefore(Lineage lineage, long minTimeMillis) throws IOException {
+  public void pruneExpired(
+      Lineage lineage, long nowMillis, Duration retention, Duration backupInterval)
+      throws IOException {
     BackupArchive backups = getBackups(lineage.genesisId());
     List<ArchivedBackup> usable =
         backups.listBackups().stream().filter(backup -> backup.isInLineage(lineage)).toList();
     long oldestTimeMillis =
         usable.stream()
-            .mapToLong(ArchivedBackup::timeMillis)
-            .filter(timeMillis -> timeMillis <= minTimeMillis)
-            .max()
-            .orElse(0);
+            .map(ArchivedBackup::timeMillis)
+            .filter(timeMillis -> timeMillis <= nowMillis)
+            .sorted(Comparator.reverseOrder())
+            .skip(retention.dividedBy(backupInterval))
+            .filter(timeMillis -> timeMillis <= nowMillis - retention.toMillis())
+            .findFirst()
+            .orElse(0L);
     if (oldestTimeMillis == 0) {
       return;
     }
-    backups.deleteBackupsBefore(oldestTimeMillis);
     long minPosition =
         usable.stream()
-            .filter(backup -> backup.timeMillis() >= oldestTimeMillis)
+            .filter(
+                backup ->
+                    backup.timeMillis() >= oldestTimeMillis && backup.timeMillis() <= nowMillis)
             .mapToLong(ArchivedBackup::minPosition)
             .min()
             .orElseThrow();
+    // A backup with a time in the future expires by its position.
+    backups.deleteBackups(
+        backup ->
+            backup.timeMillis() < oldestTimeMillis
+                || (backup.timeMillis() > nowMillis && backup.minPosition() < minPosition));
     LogArchive log = getLog(lineage.genesisId());
     ArchiveIndex index = log.loadIndex();
     Unit start = ArchivedLog.findStart(log, index, minPosition);

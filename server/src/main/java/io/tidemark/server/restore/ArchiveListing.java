@@ -10,6 +10,8 @@ import io.tidemark.server.archive.Unit;
 import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.log.Lineage;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -61,19 +63,20 @@ public record ArchiveListing(
   }
 
   /**
-   * Returns the newest of {@code backups} that surely precedes {@code target}. If there is none, it
-   * returns the oldest, whose data then decides.
+   * Returns those of {@code backups} that should precede {@code target}, newest first. If there is
+   * none, it returns the oldest, whose data then decides.
    */
-  public ArchivedBackup selectBackup(List<ArchivedBackup> backups, RestoreTarget target)
+  public List<ArchivedBackup> selectBackups(List<ArchivedBackup> backups, RestoreTarget target)
       throws IOException {
     List<ArchivedBackup> usable =
         backups.stream().filter(backup -> backup.isInLineage(lineage)).toList();
     if (usable.isEmpty()) {
       throw new IOException("the log " + archive.describeLocation() + " has no backup yet");
     }
-    return usable.stream()
-        .filter(backup -> precedesTarget(backup, target))
-        .reduce(usable.get(0), (older, newer) -> newer);
+    List<ArchivedBackup> preceding = new ArrayList<>(usable);
+    preceding.removeIf(backup -> !precedesTarget(backup, target));
+    Collections.reverse(preceding);
+    return preceding.isEmpty() ? usable.subList(0, 1) : preceding;
   }
 
   private boolean precedesTarget(ArchivedBackup backup, RestoreTarget target) {

@@ -10,6 +10,7 @@ import io.tidemark.server.archive.DamagedArchiveException;
 import io.tidemark.server.archive.LogArchive;
 import io.tidemark.server.archive.Unit;
 import io.tidemark.server.log.CommittedLog;
+import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.log.Lineage;
 import io.tidemark.server.log.LogCursor;
 import io.tidemark.server.log.LoggedTransaction;
@@ -53,12 +54,7 @@ public final class RestorePlan implements Closeable {
     lineage = listing.lineage();
     this.backupToken = backupToken;
     checkBackupHistory(backupToken.position());
-    Unit start = ArchivedLog.findStart(archive, index, backupToken.position());
-    if (start == null && index.findSpanAfter(EntryId.NONE) == null) {
-      throw createDiscontinuityError(
-          "it lacks the log that follows the backup's position " + backupToken.position());
-    }
-    archivedLog = ArchivedLog.open(archive, index, start);
+    archivedLog = openLog();
     log = archivedLog.getLog();
     archivedLog.setCommandListener(
         (stateName, command) -> {
@@ -160,6 +156,20 @@ public final class RestorePlan implements Closeable {
     }
   }
 
+  private ArchivedLog openLog() throws IOException {
+    try {
+      Unit start = ArchivedLog.findStart(archive, index, backupToken.position());
+      if (start == null && index.findSpanAfter(EntryId.NONE) == null) {
+        throw createDiscontinuityError(
+            "it lacks the log that follows the backup's position " + backupToken.position());
+      }
+      return ArchivedLog.open(archive, index, start);
+    } catch (DamagedArchiveException e) {
+      // An earlier backup can start at an earlier checkpoint.
+      throw new UnusableBackupException(e.getMessage(), e);
+    }
+  }
+
   private void resolveTarget(RestoreTarget target) throws IOException {
     if (target instanceof RestoreTarget.Transaction transaction) {
       resolveToken(transaction.token());
@@ -218,6 +228,11 @@ public final class RestorePlan implements Closeable {
     long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     readUntil(() -> lastCommitTimeMicros > timeMicros && lastCommitTimeMicros <= nowMicros);
     targetPosition = log.findPositionBeforeTime(timeMicros + 1);
+    // The data of an adopted or restored shard has no commit times.
+    if (targetPosition == 0
+        && time.toEpochMilli() < HistoryIds.getCreationTimeMs(lineage.genesisId())) {
+      throw createEarlyTargetError(backupToken.position());
+    }
     if (targetPosition == log.getLastPosition()) {
       checkAtEnd();
       if (time.toEpochMilli() > head.completeTimeMillis()) {
@@ -284,9 +299,10 @@ public final class RestorePlan implements Closeable {
   }
 
   private static IOException createEarlyTargetError(long backupPosition) {
-    return new IOException(
+    return new UnusableBackupException(
         "the target precedes the backup, which has position %d; use an earlier backup"
-            .formatted(backupPosition));
+            .formatted(backupPosition),
+        null);
   }
 
   private IOException createStopError(long lastPosition, String reason) {

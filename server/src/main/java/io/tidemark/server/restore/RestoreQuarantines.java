@@ -2,6 +2,8 @@ package io.tidemark.server.restore;
 
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.quarantine.QuarantineEnd;
+import io.tidemark.server.quarantine.QuarantineMark;
+import io.tidemark.server.quarantine.QuarantineReason;
 import io.tidemark.server.quarantine.QuarantineSet;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -80,14 +82,19 @@ final class RestoreQuarantines {
       return cloneReason;
     }
     long causePosition = inexact.get(0).position();
-    return "the transaction at position %d quarantined %s, and %s. The last token before it is %s"
+    QuarantineMark mark = quarantine.findMark(inexact.get(0).table());
+    boolean isFinding = mark != null && mark.reasons().contains(QuarantineReason.COMPARISON);
+    return "the transaction at position %d quarantined %s, and %s. The last token before it is %s%s"
         .formatted(
             causePosition,
             inexact.stream().map(Cause::table).distinct().sorted().toList(),
             endPosition == Long.MAX_VALUE
                 ? "the archive does not show that the log repairs the difference, so later positions need a later backup"
                 : "the copies were equal again only at the token " + plan.createToken(endPosition),
-            plan.createToken(causePosition - 1));
+            plan.createToken(causePosition - 1),
+            isFinding
+                ? ", but a comparison found the difference, so earlier targets can have it too"
+                : "");
   }
 
   private static @Nullable QuarantineEnd findEnd(RestorePlan plan, Cause cause) {

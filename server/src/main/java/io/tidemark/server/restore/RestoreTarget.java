@@ -4,7 +4,11 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.util.Locale;
 
 /** Where a restore stops. Immutable. */
 public sealed interface RestoreTarget {
@@ -18,7 +22,7 @@ public sealed interface RestoreTarget {
   record Time(Instant time) implements RestoreTarget {}
 
   /**
-   * Parses a token, or a time in ISO 8601.
+   * Parses a token, or a time in ISO 8601, whose parts spaces may separate.
    *
    * @throws IllegalArgumentException if {@code text} is neither
    */
@@ -27,7 +31,19 @@ public sealed interface RestoreTarget {
       if (!text.matches("\\d{4}-.*")) {
         return new Transaction(Token.parse(text));
       }
-      return new Time(OffsetDateTime.parse(text.replace(' ', 'T')).toInstant());
+      DateTimeFormatter format =
+          new DateTimeFormatterBuilder()
+              .parseCaseInsensitive()
+              .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+              .appendPattern("[ ]")
+              .parseLenient()
+              .appendOffset("+HH", "Z")
+              .toFormatter(Locale.ROOT);
+      return new Time(
+          OffsetDateTime.parse(
+                  text.replaceFirst("^(.{10}) ", "$1T").replace("UTC", "Z"),
+                  format.withResolverStyle(ResolverStyle.STRICT))
+              .toInstant());
     } catch (DateTimeParseException | TidemarkException e) {
       throw new IllegalArgumentException(
           "'%s' is neither a token nor a time with a zone, such as 2027-01-31T09:30:00Z"

@@ -3,9 +3,7 @@ package io.tidemark.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.mysql.adoption.Backup;
 import io.tidemark.mysql.adoption.BackupManifest;
-import io.tidemark.mysql.adoption.BackupSource;
 import io.tidemark.mysql.adoption.Placement;
 import io.tidemark.server.archive.store.DirectoryStore;
 import io.tidemark.server.fetch.TestShardLog;
@@ -13,11 +11,10 @@ import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.log.Lineage;
 import io.tidemark.server.log.TestTransactions;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,9 +61,9 @@ class ShardArchiveTest {
     ArchivedBackup newest = storeBackup(3_000, 250);
     List<Unit> units = log.loadIndex().getUnits();
 
-    archive.pruneBefore(lineage, 999);
+    archive.pruneExpired(lineage, 3_000, Duration.ofMillis(2_001), Duration.ofHours(1));
     assertThat(log.loadIndex().getUnits()).isEqualTo(units);
-    archive.pruneBefore(lineage, 2_999);
+    archive.pruneExpired(lineage, 3_999, Duration.ofSeconds(1), Duration.ofSeconds(1));
 
     assertThat(backups.listBackups()).containsExactly(oldest, newest);
     assertThat(archive.store().listNames(backups.prefix() + "backup-parts/", "")).hasSize(2);
@@ -80,8 +77,34 @@ class ShardArchiveTest {
       }
       assertThat(positions).contains(151L).endsWith(300L);
     }
-    archive.pruneBefore(lineage, 9_000);
+    archive.pruneExpired(lineage, 10_000, Duration.ofSeconds(1), Duration.ofHours(1));
     assertThat(backups.listBackups()).as("the last backup never expires").containsExactly(newest);
+  }
+
+  @Test
+  void aClockThatJumpsAheadExpiresNoRecentBackupAndItsOwnBackupExpiresInOrder() throws IOException {
+    var lineage = new Lineage(GENESIS_ID, List.of());
+    BackupArchive backups = archive.getBackups(GENESIS_ID);
+    Duration retention = Duration.ofSeconds(3);
+    Duration interval = Duration.ofSeconds(1);
+    List<ArchivedBackup> expected =
+        List.of(
+            storeBackup(1_000, 10),
+            storeBackup(2_000, 20),
+            storeBackup(3_000, 30),
+            storeBackup(999_000, 40));
+    archive.pruneExpired(lineage, 999_000, retention, interval);
+    assertThat(backups.listBackups()).isEqualTo(expected);
+
+    storeBackup(5_000, 50);
+    assertThat(backups.listBackups()).extracting(ArchivedBackup::minPosition).isSorted();
+    for (long second = 6; second <= 8; second++) {
+      storeBackup(1_000 * second, 10 * second);
+    }
+    archive.pruneExpired(lineage, 8_000, retention, interval);
+    assertThat(backups.listBackups())
+        .extracting(ArchivedBackup::minPosition)
+        .containsExactly(50L, 60L, 70L, 80L);
   }
 
   @Test
@@ -109,25 +132,8 @@ class ShardArchiveTest {
   }
 
   private ArchivedBackup storeBackup(long timeMillis, long position) throws IOException {
-    Path source = Files.createDirectories(directory.resolve("backup"));
-    Files.writeString(source.resolve("table.ibd"), "abc");
-    var file =
-        new BackupManifest.FileEntry(
-            "table.ibd", 3, "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
-    var manifest =
-        new BackupManifest(
-            1,
-            new BackupSource(0, "a", position, "", false, Map.of(), null),
-            "9.3.0",
-            "",
-            "",
-            List.of(),
-            List.of(file));
-    var backup = new ArchivedBackup(timeMillis, position, position + 1, GENESIS_ID);
-    archive
-        .getBackups(GENESIS_ID)
-        .uploadBackup(backup, new Backup(source, manifest), byteCount -> {});
-    return backup;
+    return TestArchives.storeBackup(
+        archive, new ArchivedBackup(timeMillis, position, position + 1, GENESIS_ID), "9.3.0");
   }
 
   private static Placement createPlacement(String clusterId, String address, int generation) {

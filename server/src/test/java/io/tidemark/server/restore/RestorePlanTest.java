@@ -3,11 +3,14 @@ package io.tidemark.server.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.protocol.Token;
 import io.tidemark.server.archive.LogArchive;
 import io.tidemark.server.archive.TestArchives;
 import io.tidemark.server.archive.Unit;
 import io.tidemark.server.fetch.TestShardLog;
+import io.tidemark.server.log.Genesis;
+import io.tidemark.server.log.HistoryIds;
 import io.tidemark.server.log.TestTransactions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,6 +77,29 @@ class RestorePlanTest {
       }
       Files.write(file, content);
     }
+  }
+
+  @Test
+  void refusesATimeBeforeTheDataOfAnAdoptedShard() throws Exception {
+    var genesis =
+        new Genesis(
+            HistoryIds.createInitial(),
+            TestTransactions.GENESIS.baseGtidSet(),
+            true,
+            Catalog.EMPTY);
+    LogArchive adopted = LogArchive.ofDirectory(directory.resolve("adopted-archive"), 0, directory);
+    try (var adoptedShard = new TestShardLog(directory.resolve("adopted"), genesis)) {
+      adoptedShard.appendTransactions(1, 1000);
+      TestArchives.copyLog(adoptedShard, adopted);
+    }
+    assertThatThrownBy(
+            () ->
+                RestorePlan.create(
+                        ArchiveListing.load(adopted),
+                        Token.endOf(genesis.historyId(), 0, 0),
+                        new RestoreTarget.Time(Instant.EPOCH))
+                    .close())
+        .hasMessageContaining("the target precedes the backup");
   }
 
   @Test

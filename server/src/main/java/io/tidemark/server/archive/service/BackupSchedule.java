@@ -1,10 +1,7 @@
 package io.tidemark.server.archive.service;
 
 import io.tidemark.server.archive.ArchivedBackup;
-import io.tidemark.server.log.Lineage;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,22 +26,9 @@ final class BackupSchedule {
   }
 
   /**
-   * Returns the last of {@code backups} from which the log's end can be restored, or null.
-   *
-   * @param minPosition the end of the archive's last gap, or of what the log does not reproduce
-   */
-  static @Nullable ArchivedBackup findUsable(
-      List<ArchivedBackup> backups, Lineage lineage, long minPosition) {
-    return backups.stream()
-        .filter(backup -> backup.isInLineage(lineage) && backup.minPosition() >= minPosition)
-        .max(Comparator.comparingLong(ArchivedBackup::timeMillis))
-        .orElse(null);
-  }
-
-  /**
    * Returns whether to start a backup now.
    *
-   * @param usable the result of {@link #findUsable}
+   * @param usable the result of {@link BackupCatalog#findUsable}
    * @param rank how many fit nodes precede this one
    */
   boolean shouldStart(@Nullable ArchivedBackup usable, int rank, long nowMillis) {

@@ -7,6 +7,7 @@ import io.tidemark.mysql.control.CloneStatements;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.Token;
+import io.tidemark.server.apply.SourceVersions;
 import io.tidemark.server.archive.ArchivedBackup;
 import io.tidemark.server.archive.ShardArchive;
 import io.tidemark.server.config.NodeConfig;
@@ -52,7 +53,7 @@ final class BackupTask {
   private final BackupSchedule schedule;
   private final Path directory;
   private final long startTimeMillis = System.currentTimeMillis();
-  private volatile List<ArchivedBackup> backups = List.of();
+  private final BackupCatalog catalog;
 
   /** The role in which the running copy of the data started, or null if none runs. */
   private volatile @Nullable NodeRole copyRole;
@@ -66,6 +67,7 @@ final class BackupTask {
     this.archive = archive;
     this.progress = progress;
     this.pacer = pacer;
+    catalog = new BackupCatalog(archive);
     schedule = new BackupSchedule(context.settings().backupInterval());
     directory = archive.spoolDirectory().resolve("backup");
   }
@@ -89,8 +91,11 @@ final class BackupTask {
       if (isDue()) {
         takeBackup();
         listBackups();
-        archive.pruneBefore(
-            getLineage(), System.currentTimeMillis() - context.settings().retention().toMillis());
+        archive.pruneExpired(
+            getLineage(),
+            System.currentTimeMillis(),
+            context.settings().retention(),
+            context.settings().backupInterval());
       }
     } catch (IOException | SQLException | RuntimeException e) {
       schedule.recordFailure(System.currentTimeMillis());
@@ -100,9 +105,8 @@ final class BackupTask {
 
   /** Returns the age of the newest backup, or the time since this node started if it knows none. */
   double getBackupAgeSeconds() {
-    List<ArchivedBackup> known = backups;
-    long timeMillis = known.isEmpty() ? startTimeMillis : known.get(known.size() - 1).timeMillis();
-    return (System.currentTimeMillis() - timeMillis) / 1e3;
+    long nowMillis = System.currentTimeMillis();
+    return catalog.getAgeMillis(nowMillis, nowMillis - startTimeMillis) / 1e3;
   }
 
   /** Returns whether the archive has a backup from which its end can be restored. */
@@ -138,14 +142,15 @@ final class BackupTask {
 
   private void listBackups() throws IOException {
     nextListTimeNs = System.nanoTime() + LIST_INTERVAL.toNanos();
-    backups = archive.getBackups(getLineage().genesisId()).listBackups();
+    catalog.refreshBackups(
+        getLineage().genesisId(),
+        SourceVersions.readLastVersion(context.consensus().getLog()).orElse(null));
   }
 
   private @Nullable ArchivedBackup findUsableBackup() {
-    List<ArchivedBackup> known = backups;
-    return known.isEmpty()
+    return catalog.isEmpty()
         ? null
-        : BackupSchedule.findUsable(known, getLineage(), getMinPosition());
+        : catalog.findUsable(getLineage(), getMinPosition(), System.currentTimeMillis());
   }
 
   private boolean isDue() {

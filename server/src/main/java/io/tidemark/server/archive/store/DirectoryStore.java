@@ -14,10 +14,18 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Stores objects as private files below {@code root}, which several machines may mount. */
-public record DirectoryStore(Path root) implements ObjectStore {
+/**
+ * Stores objects as private files below {@code root}, which several machines may mount.
+ *
+ * @param createsRoot false if a missing {@code root} can mean that its file system is not mounted
+ */
+public record DirectoryStore(Path root, boolean createsRoot) implements ObjectStore {
   /** The suffix of a file that a writer has not finished. */
   public static final String TEMPORARY_SUFFIX = ".tmp";
+
+  public DirectoryStore(Path root) {
+    this(root, true);
+  }
 
   @Override
   public void uploadFile(String key, Path file) throws IOException {
@@ -69,7 +77,7 @@ public record DirectoryStore(Path root) implements ObjectStore {
   }
 
   /** Two machines can write one key at once, so each uses a temporary name of its own. */
-  private static void writeContent(Path file, InputStream content) throws IOException {
+  private void writeContent(Path file, InputStream content) throws IOException {
     Path directory = PrivateFiles.getDirectory(file);
     createDirectory(directory);
     Path temporaryFile =
@@ -86,8 +94,11 @@ public record DirectoryStore(Path root) implements ObjectStore {
     }
   }
 
-  private static void createDirectory(Path directory) throws IOException {
+  private void createDirectory(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
+      if (!createsRoot && directory.equals(root)) {
+        throw new IOException(root + " is not a directory; mount its file system, or create it");
+      }
       Path parent = PrivateFiles.getDirectory(directory);
       createDirectory(parent);
       PrivateFiles.createDirectories(directory);

@@ -19,7 +19,7 @@ public sealed interface StoreUrl {
   record Directory(Path path) implements StoreUrl {
     @Override
     public ObjectStore openStore(Path credentialsDirectory) {
-      return new DirectoryStore(path);
+      return new DirectoryStore(path, false);
     }
   }
 

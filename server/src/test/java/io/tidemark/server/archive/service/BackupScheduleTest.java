@@ -3,9 +3,7 @@ package io.tidemark.server.archive.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.server.archive.ArchivedBackup;
-import io.tidemark.server.log.Lineage;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BackupScheduleTest {
@@ -35,15 +33,5 @@ class BackupScheduleTest {
 
     assertThat(schedule.shouldStart(null, 0, 5_999)).isFalse();
     assertThat(schedule.shouldStart(null, 0, 6_000)).isTrue();
-  }
-
-  @Test
-  void usesNoBackupBeforeAGapOrOfADiscardedHistory() {
-    var lineage = new Lineage(1, List.of(new Lineage.Fork(2, 20, 7)));
-    var kept = new ArchivedBackup(1, 10, 20, 1);
-    List<ArchivedBackup> backups = List.of(kept, new ArchivedBackup(2, 15, 21, 1));
-
-    assertThat(BackupSchedule.findUsable(backups, lineage, 10)).isEqualTo(kept);
-    assertThat(BackupSchedule.findUsable(backups, lineage, 11)).isNull();
   }
 }

@@ -3,9 +3,12 @@ package io.tidemark.server.archive.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,5 +40,19 @@ class StoreUrlTest {
     assertThatThrownBy(() -> StoreUrl.parse(text, Map.of()))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageNotContaining("hidden");
+  }
+
+  @Test
+  void writesNothingToTheLocalDiskIfTheFileSystemIsNotMounted(@TempDir Path mountPoint)
+      throws IOException {
+    Path root = mountPoint.resolve("orders");
+    ObjectStore store = new StoreUrl.Directory(root).openStore(mountPoint);
+    assertThatThrownBy(() -> store.writeObject("shard-0/owner", new byte[1]))
+        .hasMessageContaining("mount its file system");
+    assertThat(mountPoint).isEmptyDirectory();
+
+    Files.createDirectory(root);
+    store.writeObject("shard-0/owner", new byte[1]);
+    assertThat(root.resolve("shard-0/owner")).hasSize(1);
   }
 }
