@@ -199,4 +199,11 @@ class DeliveryQueueTest {
     assertThat(simulation.timerTask).isNull();
     assertThat(simulation.isEveryConnectionCurrent()).isTrue();
   }
+
+  @Example
+  void intervalGrowsWithTheShardsOfEachDelivery() {
+    var simulation = new Simulation(4);
+    simulation.queue.setShardCount(16);
+    assertThat(simulation.measureIntervalMs()).isBetween(3.8, 4.2);
+  }
 }
