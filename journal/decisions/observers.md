@@ -22,7 +22,8 @@ No option below was built twice; the rejected ones fell to the reasons given.
 | After a mismatch | Discard and clone; stop | Stop. It can hold the only version of an acknowledged write |
 | The loss of all voters | A new forced mode of Raft; three new generations, one on the observer's disk | Generations. To the recovery rule those are three old disks, so the epoch, the election and the fork already exist. The empty voters get new directories, which makes the write of `cluster.yaml` the only commit point. Moving the old directories first would have let an interrupted command start an empty shard |
 
-MySQL donates one clone at a time, so an observer's clone stops when a voter reports that it needs one. That is untested.
+MySQL donates one clone at a time, so an observer's clone stops when a voter reports that it needs one. A paused observer did not stop, and a shard without its other replica took no writes until the donor's `net_write_timeout` of 60 s.
+The donor therefore kills its clone sessions when the first voter starts to need a clone. The sessions do not name their node, so killing them from the waiting voter would let two voters end each other's clones for ever.
 
 A chunk of the background comparison aims at 3 ms, including the network. At 80 ms it would stay at its minimum of 500 rows, so an observer's target adds 1.25 round trips. Its rate was not measured.
 
@@ -44,6 +45,16 @@ The two-shard campaign with `-Dfault.profile=observers` did not reach its first 
 
 - A test expected a client of the observer's zone to move to it after discovery. A client moves for delay or load, and a lone one on an equally fast replica has neither reason.
 - `nodes promote` first decided from the observer's marks whether to wait for a primary. A prepared XA transaction that no copy could repeat arose as a mark only during the promotion, and the command waited ten minutes in silence. It now watches the new voters.
+
+## Found by an independent test
+
+| Fault | Correction |
+| --- | --- |
+| All three voters lacked a row that the observer had. Its clone deleted the last copy, and no repair had saved the row | The clone preserves an observer's data if only a comparison found the difference |
+| `nodes promote` took three paused voters for lost, and looked only at the position of the observer's log | It asks each observer which voters it reaches, and whether its log continues its data. It orders logs by their last fork first |
+| `nodes add`, repeated after a timeout, added a second observer. A repeated `nodes promote` no longer knew the id | Both resume |
+
+A divergence is not stored. After the voters were started empty by mistake, the observer has the only data, and a restart makes it promotable.
 
 ## Moves
 

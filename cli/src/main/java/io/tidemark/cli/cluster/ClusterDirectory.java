@@ -280,6 +280,17 @@ public record ClusterDirectory(Path path) {
     DirectoryLock.runLocked(path.resolve(".replacement-" + shard + ".lock"), action);
   }
 
+  /** Runs {@code action} while no other command adds an observer to {@code shard}. */
+  public <E extends Exception> void runObserverAddition(int shard, DirectoryLock.Action<E> action)
+      throws IOException, E {
+    DirectoryLock.runLocked(path.resolve(".observer-" + shard + ".lock"), action);
+  }
+
+  /** Returns the file that has the id of a new observer of {@code shard} until its command ends. */
+  public Path getPendingObserverFile(int shard) {
+    return path.resolve(".observer-" + shard + ".pending");
+  }
+
   private void writeClientConfigAndBundles() throws IOException {
     ClusterConfig config = loadConfig();
     if (hasBundles()) {

@@ -12,10 +12,14 @@ import io.tidemark.cli.support.StatusReport;
 import io.tidemark.protocol.Zones;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.config.TextFiles;
 import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +75,16 @@ final class NodesAddCommand extends BaseCommand {
         shard >= 0 && shard < config.shards().size(),
         "--shard=%d is not in the range 0 to %d".formatted(shard, config.shards().size() - 1));
     Machine machine = parseMachine(directory, config.shards().get(shard).nodes().get(0));
+    directory.runObserverAddition(
+        shard,
+        () -> {
+          runSteps(directory, machine);
+          Files.delete(directory.getPendingObserverFile(shard));
+        });
+  }
+
+  private void runSteps(ClusterDirectory directory, Machine machine)
+      throws IOException, InterruptedException {
     TopologyChanges changes = new TopologyChanges(clientConfig.loadSeeds());
     List<NodeSpec> added = new ArrayList<>();
     directory.runReplacement(shard, () -> added.add(addObserver(directory, changes, machine)));
@@ -122,15 +136,20 @@ final class NodesAddCommand extends BaseCommand {
       throw new CommandException(
           "shard " + shard + " has not had a leader; start its voters first");
     }
-    List<String> listedIds = config.getNodes().stream().map(NodeSpec::id).toList();
+    Path pendingFile = directory.getPendingObserverFile(shard);
+    String pendingId = Files.exists(pendingFile) ? TextFiles.readText(pendingFile) : "";
+    List<String> completeIds =
+        config.getNodes().stream().map(NodeSpec::id).filter(id -> !id.equals(pendingId)).toList();
     NodeSpec observer =
         topology.shards().get(shard).toShardSpec().observers().stream()
             .filter(
                 node ->
-                    !listedIds.contains(node.id())
+                    !completeIds.contains(node.id())
+                        && (basePort == null || basePort == node.ports().mysql())
                         && machine.equals(new Machine(node.host(), node.zone())))
             .findFirst()
             .orElseGet(() -> parseArgument(() -> createObserver(directory, topology, machine)));
+    PrivateFiles.write(pendingFile, observer.id());
     directory.changeShard(
         shard,
         spec -> parseArgument(() -> addTo(spec, observer)),
@@ -163,7 +182,13 @@ final class NodesAddCommand extends BaseCommand {
   }
 
   private static ShardSpec addTo(ShardSpec spec, NodeSpec observer) {
-    return spec.withObservers(
-        Stream.concat(spec.observers().stream(), Stream.of(observer)).distinct().toList());
+    // The file's entry can have settings that the topology's lacks.
+    boolean isListed =
+        spec.observers().stream()
+            .anyMatch(node -> TopologyNode.of(node).equals(TopologyNode.of(observer)));
+    return isListed
+        ? spec
+        : spec.withObservers(
+            Stream.concat(spec.observers().stream(), Stream.of(observer)).toList());
   }
 }

@@ -10,18 +10,19 @@ import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.protocol.NodeRole;
-import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Zones;
 import io.tidemark.server.admin.AdminClient;
+import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.observer.PromotionReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -60,13 +61,15 @@ final class NodesPromoteCommand extends BaseCommand {
       names = "--timeout",
       paramLabel = "DURATION",
       defaultValue = "10m",
-      description = "How long to wait for a local cluster's primary. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How long to wait for an observer's start, and for a local cluster's primary. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
   @Override
   protected void run() throws IOException, InterruptedException {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
-    int shard = directory.loadConfig().getNode(nodeId).shard();
+    ClusterConfig config = directory.loadConfig();
+    int shard = findSuccessor(config).orElseGet(() -> config.getNode(nodeId)).shard();
     checkUsage(hosts.isEmpty() || directory.hasBundles(), "a local cluster needs no --host");
     checkUsage(
         hosts.isEmpty() || hosts.size() == ShardSpec.NODES_PER_SHARD - 1,
@@ -80,8 +83,17 @@ final class NodesPromoteCommand extends BaseCommand {
     if (listed.isVoter(nodeId)) {
       throw new CommandException("node " + nodeId + " is a voter, and not an observer");
     }
-    NodeStatus status =
-        checkStatuses(new AdminClient(clientConfig.load()).fetchStatusesWithObservers(shard));
+    NodeSpec successor = findSuccessor(directory.loadConfig()).orElse(null);
+    if (successor != null) {
+      printProgress("Observer " + nodeId + " has already become the voter " + successor.id());
+      // After an interrupted command, client.json and the bundles can be older than cluster.yaml.
+      directory.writeDerivedFiles();
+      finishPromotion(directory, listed, successor);
+      return;
+    }
+    PromotionReport report =
+        new PromotionCheck(directory, new AdminClient(clientConfig.load()), shard)
+            .checkObserver(nodeId, timeout);
     // The cluster is ahead of this directory after a command from a copy of it.
     ShardSpec current =
         new TopologyChanges(clientConfig.loadSeeds())
@@ -95,60 +107,34 @@ final class NodesPromoteCommand extends BaseCommand {
     checkUsage(
         acceptsDataLoss,
         "every write after position %d is lost; confirm with --accept-data-loss"
-            .formatted(status.durablePosition()));
+            .formatted(report.position()));
     directory.changeShard(
         shard,
         spec -> promoted,
         () -> {
           if (!directory.hasBundles()) {
-            LocalCluster cluster = LocalCluster.open(directory.path());
-            for (NodeSpec voter : listed.nodes()) {
-              cluster.killNode(voter.id());
-            }
-            cluster.stopNode(nodeId);
+            LocalCluster.open(directory.path()).stopNode(nodeId);
           }
         });
+    finishPromotion(directory, promoted, observer);
+  }
+
+  private void finishPromotion(ClusterDirectory directory, ShardSpec shard, NodeSpec observer)
+      throws IOException, InterruptedException {
     if (directory.hasBundles()) {
-      printInstructions(directory, promoted, observer);
+      printInstructions(directory, shard, observer);
     } else {
-      startVoters(LocalCluster.open(directory.path()), promoted);
+      startVoters(LocalCluster.open(directory.path()), shard);
     }
   }
 
-  /** Returns the observer's status. */
-  private NodeStatus checkStatuses(List<NodeStatus> statuses) {
-    String table = StatusReport.formatTable(statuses);
-    if (statuses.stream().anyMatch(status -> status.isVoter() && status.role() != NodeRole.DOWN)) {
-      throw new CommandException(
-          "a voter still runs, and may have later writes; use replace-node for the lost ones:\n"
-              + table);
-    }
-    NodeStatus observer =
-        statuses.stream()
-            .filter(status -> status.id().equals(nodeId) && hasData(status))
-            .findAny()
-            .orElseThrow(
-                () ->
-                    new CommandException(
-                        "observer %s must run, and have the shard's data:\n%s"
-                            .formatted(nodeId, table)));
-    for (NodeStatus other : statuses) {
-      if (hasData(other) && getPosition(other) > getPosition(observer)) {
-        throw new CommandException(
-            "observer %s has later writes; promote it instead, or stop it to lose them:\n%s"
-                .formatted(other.id(), table));
-      }
-    }
-    return observer;
-  }
-
-  /** An observer that has started without a leader does not serve, but reports its log. */
-  private static boolean hasData(NodeStatus status) {
-    return status.role().isServing() || getPosition(status) > 0;
-  }
-
-  private static long getPosition(NodeStatus status) {
-    return Objects.requireNonNullElse(status.durablePosition(), 0L);
+  /** A voter keeps the data directory of its observer, whose id no later observer gets. */
+  private Optional<NodeSpec> findSuccessor(ClusterConfig config) {
+    return config.getNodes().stream().anyMatch(node -> node.id().equals(nodeId))
+        ? Optional.empty()
+        : config.getVoters().stream()
+            .filter(voter -> voter.dataDirectory().endsWith(nodeId))
+            .findAny();
   }
 
   /**

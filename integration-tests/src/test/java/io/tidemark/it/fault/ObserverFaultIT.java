@@ -24,7 +24,7 @@ class ObserverFaultIT {
           new FaultRun(
                   cluster,
                   LoadSettings.createSmall(1, 100, 2, FaultRun.MAX_DURATION, 1),
-                  /* hasSchemaChanges= */ false)
+                  /* hasSchemaChanges= */ true)
               .runScenarios(scenarios);
 
       assertThat(result.outcomes()).hasSameSizeAs(scenarios).isNotEmpty();

@@ -2,16 +2,20 @@ package io.tidemark.it.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.ClientConfig;
 import io.tidemark.client.JdbcClient;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.BundleCluster;
+import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.server.admin.AdminClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -49,6 +53,7 @@ class ObserverPromotionIT {
         cluster.startNodes("s0-d");
         cluster.waitUntilHealthy();
         Path observerMachine = cluster.getMachine("s0-d");
+        assertRefusesWhileOnlyTheObserverReachesVoters(cluster);
         oldMachines.forEach(cluster::killMachine);
 
         String output =
@@ -95,6 +100,20 @@ class ObserverPromotionIT {
         assertThat(oldAdmin.findPrimary(0)).isEmpty();
       }
     }
+  }
+
+  private static void assertRefusesWhileOnlyTheObserverReachesVoters(BundleCluster cluster)
+      throws Exception {
+    ClientConfig config = ClientConfig.load(cluster.getDirectory().getClientConfigFile());
+    String json = config.withFixedAddresses().toJson();
+    int unusedPort = TestPorts.reserveRange(1);
+    for (String voterId : VOTER_IDS) {
+      json = json.replace(cluster.getNode(voterId).getHttpUrl(), "https://127.0.0.1:" + unusedPort);
+    }
+    Path file = Files.writeString(cluster.getDirectory().path().resolve("unreachable.json"), json);
+
+    assertThat(Launcher.runCommand("nodes", "promote", "s0-d", "--client-config=" + file).stderr())
+        .contains("observer s0-d reaches the voters [s0-a, s0-b, s0-c]");
   }
 
   private static void executeSql(JdbcClient writer, String... statements) throws SQLException {

@@ -10,6 +10,7 @@ import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
@@ -22,11 +23,14 @@ import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.TopologyClient;
+import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.topology.TopologyNode;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -73,6 +77,12 @@ class ObserverIT {
         "INSERT INTO shop.orders VALUES (1, 'new'), (2, 'new')");
     client = cluster.connectClient();
     exceedRetention();
+    // The second command resumes the first, and adds no further observer.
+    assertThat(
+            cluster
+                .runCommand("nodes", "add", "--shard=0", "--zone=remote", "--timeout=1ms")
+                .stderr())
+        .contains("node s0-d does not serve after");
     cluster.runCommand("nodes", "add", "--shard=0", "--zone=remote").assertSuccess();
     admin = new AdminClient(ClientConfig.load(cluster.getClientConfigFile()));
   }
@@ -246,6 +256,9 @@ class ObserverIT {
     assertThat(repairs.getToken())
         .as("the voters commit nothing for an observer's difference")
         .isEqualTo(token);
+    assertThat(getDataDirectory(OBSERVER_ID).resolve("mysql-preserved"))
+        .as("the observer can have been the only right copy")
+        .isNotEmptyDirectory();
   }
 
   @Test
@@ -265,6 +278,41 @@ class ObserverIT {
   }
 
   @Test
+  @Order(5)
+  void pausedCloneDoesNotBlockTheCloneOfAVoter() throws Exception {
+    cluster.waitUntilHealthy();
+    String donorId = cluster.getReplicas(0).get(0).id();
+    String voterId = cluster.getReplicas(0).get(1).id();
+    for (String nodeId : List.of(voterId, OBSERVER_ID)) {
+      cluster.killNode(nodeId);
+      DurableFiles.deleteRecursively(getDataDirectory(nodeId).resolve("mysql"));
+    }
+    try (Connection donor = repairs.openNodeConnection(donorId);
+        Statement statement = donor.createStatement()) {
+      // MySQL would otherwise end the paused clone after a minute.
+      statement.execute("SET GLOBAL net_write_timeout = 3600");
+      startObserverWithSlowClone();
+      String sql =
+          "SELECT 1 FROM performance_schema.processlist WHERE USER = 'tidemark_clone' AND TIME > 1";
+      while (!statement.executeQuery(sql).next()) {
+        Thread.sleep(100);
+      }
+    }
+    cluster.signalNode(OBSERVER_ID, "STOP");
+    cluster.signalMysql(OBSERVER_ID, "STOP");
+
+    try {
+      cluster.startNode(voterId);
+      cluster.waitUntil("the voter serves", () -> cluster.getStatus(voterId).role().isServing());
+      assertThat(Files.readString(cluster.getLogFile(voterId))).contains("cloning " + donorId);
+    } finally {
+      cluster.killNode(OBSERVER_ID);
+      cluster.startNode(OBSERVER_ID);
+    }
+    waitUntilObserverIsEqual();
+  }
+
+  @Test
   @Order(6)
   void continuesTheShardAsAFork() throws Exception {
     int port = TestPorts.reserveRange(5);
@@ -278,16 +326,26 @@ class ObserverIT {
     cluster.waitUntil(
         "s0-e has the write", () -> admin.fetchStatus("s0-e").durablePosition() == lost.position());
     for (String voterId : VOTER_IDS) {
+      cluster.signalNode(voterId, "STOP");
+    }
+    assertThat(repairs.runCommand("nodes", "promote", "s0-e").stderr())
+        .contains("a voter still runs");
+    for (String voterId : VOTER_IDS) {
       cluster.killNode(voterId);
     }
     cluster.startNode(OBSERVER_ID);
     cluster.waitUntil("the observer runs", () -> getObserverStatus().role() != NodeRole.DOWN);
+
     assertThat(repairs.runCommand("nodes", "promote", OBSERVER_ID, "--accept-data-loss").stderr())
         .contains("observer s0-e has later writes");
-    cluster.killNode("s0-e");
+    assertRefusesLogWithoutData("s0-e");
     assertThat(repairs.runCommand("nodes", "promote", OBSERVER_ID).stderr())
         .contains("--accept-data-loss");
-
+    assertThat(
+            cluster
+                .runCommand("nodes", "promote", OBSERVER_ID, "--accept-data-loss", "--timeout=1ms")
+                .stderr())
+        .contains("has no primary yet");
     cluster.runCommand("nodes", "promote", OBSERVER_ID, "--accept-data-loss").assertSuccess();
 
     admin = new AdminClient(ClientConfig.load(cluster.getClientConfigFile()));
@@ -321,12 +379,57 @@ class ObserverIT {
             admin.fetchStatus("s0-e").detail().contains("the shard has discarded committed entry"));
     assertThat(admin.fetchStatus("s0-e").role()).isEqualTo(NodeRole.RECOVERING);
 
+    for (String voterId : VOTER_IDS) {
+      cluster.killNode(voterId);
+    }
+    assertThat(repairs.runCommand("nodes", "promote", "s0-e").stderr())
+        .contains("observer s0-e has diverged");
+    for (String voterId : VOTER_IDS) {
+      cluster.startNode(voterId);
+    }
+    cluster.waitUntil("the shard has a primary", () -> admin.findPrimary(0).isPresent());
+
     cluster.runCommand("nodes", "remove", "s0-e").assertSuccess();
 
     cluster.waitUntil("the topology has no observer", () -> listObserverIds().isEmpty());
     assertThat(cluster.getLocalCluster().findProcess("s0-e")).isEmpty();
     assertThat(cluster.getDirectory().resolve("data"))
         .isDirectoryContaining("glob:**/s0-e.removed-*");
+  }
+
+  private static void startObserverWithSlowClone() throws Exception {
+    Path configFile = cluster.getLocalCluster().getDirectory().getConfigFile();
+    String text = Files.readString(configFile);
+    PrivateFiles.write(
+        configFile,
+        text.replace("\nsettings:\n", "\nsettings:\n  storage: {clone_bytes_per_second: 1MiB}\n"));
+    cluster.startNode(OBSERVER_ID);
+    cluster.waitUntil("the observer runs", () -> getObserverStatus().role() != NodeRole.DOWN);
+    PrivateFiles.write(configFile, text);
+  }
+
+  /** An observer has that state until the end of its first clone. Leaves it stopped. */
+  private static void assertRefusesLogWithoutData(String observerId) throws Exception {
+    Path mysqlDirectory = getDataDirectory(observerId).resolve("mysql");
+    cluster.killNode(observerId);
+    Path savedDirectory = Files.move(mysqlDirectory, cluster.getDirectory().resolve("saved"));
+    cluster.startNode(observerId);
+    cluster.waitUntil(
+        observerId + " runs", () -> admin.fetchStatus(observerId).role() != NodeRole.DOWN);
+
+    assertThat(repairs.runCommand("nodes", "promote", observerId).stderr())
+        .contains("observer " + observerId + " has no complete copy");
+    assertThat(repairs.runCommand("nodes", "promote", OBSERVER_ID).stderr())
+        .as("its later log does not prevent the promotion of a complete copy")
+        .contains("--accept-data-loss");
+
+    cluster.killNode(observerId);
+    DurableFiles.deleteRecursively(mysqlDirectory);
+    Files.move(savedDirectory, mysqlDirectory);
+  }
+
+  private static Path getDataDirectory(String nodeId) {
+    return cluster.getDirectory().resolve("data").resolve(nodeId);
   }
 
   private static List<String> listObserverIds() throws InterruptedException {

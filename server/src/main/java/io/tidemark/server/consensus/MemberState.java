@@ -46,6 +46,11 @@ public record MemberState(
     @Nullable MachineHealth health,
     @Nullable HandoverStatus handover,
     @Nullable PlacementStatus placement) {
+  /** Returns whether the node has inspected its data, and needs a peer's. */
+  public boolean needsDonor() {
+    return !isStarting && !canRecoverLocally;
+  }
+
   /** Returns whether the node serves data of {@code expectedHistoryId}. */
   public boolean isServingHistory(long expectedHistoryId) {
     return role.isServing() && historyId == expectedHistoryId;

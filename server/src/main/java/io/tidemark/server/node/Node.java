@@ -54,6 +54,7 @@ import io.tidemark.server.security.CertificateFiles;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.server.snapshot.SnapshotService;
 import io.tidemark.server.supervisor.BinlogRotator;
+import io.tidemark.server.supervisor.ClonePreemption;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
 import io.tidemark.server.supervisor.RedoLogSyncer;
 import io.tidemark.server.supervisor.SupervisedMysql;
@@ -178,6 +179,7 @@ public final class Node implements AutoCloseable {
     startTimer("disk-watchdog", DiskWatchdog.CHECK_INTERVAL, diskWatchdog::checkDisk);
     addComponent(new MachineProbe(consensus, mysql, settings.role().mysqlTimeout(), registry))
         .start();
+    startClonePreemption(consensus, observers, mysql.getEndpoint());
     startTimer("binlog-purge", BINLOG_PURGE_INTERVAL, mysql::purgeBinlog);
     var rotator =
         new BinlogRotator(
@@ -322,6 +324,14 @@ public final class Node implements AutoCloseable {
         settings.stream(),
         memory,
         registry);
+  }
+
+  private void startClonePreemption(
+      Consensus consensus, ObserverRegistry observers, MysqlEndpoint mysql) {
+    if (config.isVoter()) {
+      var preemption = new ClonePreemption(consensus, observers, mysql);
+      startTimer("clone-preemption", ClonePreemption.CHECK_INTERVAL, preemption::checkVoters);
+    }
   }
 
   private void startArchive(RaftConsensus consensus) throws IOException {

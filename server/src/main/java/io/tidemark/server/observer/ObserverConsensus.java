@@ -1,6 +1,7 @@
 package io.tidemark.server.observer;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.codec.http.HttpMethod;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
@@ -15,6 +16,7 @@ import io.tidemark.server.consensus.ConsensusMetrics;
 import io.tidemark.server.consensus.ConsensusSettings;
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.consensus.LocalMemberState;
+import io.tidemark.server.consensus.MemberState;
 import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.consensus.PeerService;
 import io.tidemark.server.consensus.PeerStatus;
@@ -23,12 +25,14 @@ import io.tidemark.server.consensus.ServiceRegistry;
 import io.tidemark.server.consensus.ShardMembers;
 import io.tidemark.server.consensus.StateTracker;
 import io.tidemark.server.fetch.LogFetcher;
+import io.tidemark.server.http.ApiResponse;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.log.PersistentLog;
 import io.tidemark.server.log.ReplicatedState;
 import io.tidemark.server.log.store.UnsupportedFormatException;
+import io.tidemark.server.observer.PromotionReport.DataState;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -135,9 +139,14 @@ public final class ObserverConsensus implements Consensus, AutoCloseable {
     return consensus;
   }
 
-  /** Serves the voters' requests from now on. */
+  /** Serves the requests of the voters and of {@code nodes promote} from now on. */
   public void addTo(HttpRouter router) {
     client.addServiceRoute(router, voterIds::contains, services);
+    router.addRoute(
+        HttpMethod.GET,
+        PromotionReport.PATH,
+        HttpRouter.Access.ADMIN_KEY,
+        request -> ApiResponse.ofJson(createPromotionReport()).toFuture());
   }
 
   @Override
@@ -244,6 +253,24 @@ public final class ObserverConsensus implements Consensus, AutoCloseable {
     Collections.rotate(sources, self.id().hashCode() % sources.size());
     sources.sort(Comparator.comparing(voter -> !Zones.isSameZone(voter.zone(), self.zone())));
     return sources.stream().map(NodeSpec::id).toList();
+  }
+
+  private PromotionReport createPromotionReport() {
+    MemberState state = localState.getState();
+    DataState dataState;
+    if (tracker.hasDiverged()) {
+      dataState = DataState.DIVERGED;
+    } else if (state.needsDonor()) {
+      dataState = DataState.INCOMPLETE;
+    } else {
+      dataState = state.hasUsableData() ? DataState.USABLE : DataState.UNKNOWN;
+    }
+    return new PromotionReport(
+        self.id(),
+        dataState,
+        getLog().getGenesis() == null ? 0 : getLog().getLineage().getLastForkTerm(),
+        getLog().getLastPosition(),
+        getMembers().listLivePeers().map(PeerStatus::nodeId).toList());
   }
 
   private void startTasks() {

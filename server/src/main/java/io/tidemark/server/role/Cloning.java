@@ -81,9 +81,7 @@ final class Cloning implements RoleState {
   /** MySQL donates one clone at a time, so an observer's clone would delay a voter's. */
   private static boolean mustYieldToVoter(RoleContext context) {
     return !context.consensus().isVoter()
-        && context
-            .listReachablePeers()
-            .anyMatch(peer -> !peer.state().isStarting() && !peer.state().canRecoverLocally());
+        && context.listReachablePeers().anyMatch(peer -> peer.state().needsDonor());
   }
 
   private static MysqlVersion getVersion(PeerStatus servingPeer) {

@@ -42,10 +42,14 @@ final class DataRedundancy {
     dataPosition = Watermark.UNKNOWN;
   }
 
-  void publishState() {
+  void publishState(RoleState state) {
     long visiblePosition = context.watermarks().visible().get();
     if (visiblePosition != Watermark.UNKNOWN) {
       dataPosition = visiblePosition;
+    } else if (!context.consensus().isVoter()) {
+      // Only `nodes promote` evaluates an observer's report, and it can wait for a restart.
+      dataPosition =
+          state instanceof Verifying verifying ? verifying.getDataPosition() : Watermark.UNKNOWN;
     }
     boolean isUsable =
         dataPosition != Watermark.UNKNOWN

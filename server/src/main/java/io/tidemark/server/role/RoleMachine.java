@@ -244,7 +244,7 @@ public final class RoleMachine {
         || state.equals(AwaitingOperator.FOREIGN_DATA)) {
       redundancy.markDataUnusable();
     }
-    redundancy.publishState();
+    redundancy.publishState(state);
     servingState.update(role, !leaderDeadline.hasPassed());
     context.getLocalState().setRole(role, state.canRecoverLocally());
     String description = describe();

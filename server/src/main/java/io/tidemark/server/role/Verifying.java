@@ -6,6 +6,7 @@ import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.Genesis;
+import io.tidemark.server.watermark.Watermark;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,8 @@ final class Verifying implements RoleState {
   private final Deadline leadershipDeadline;
   private @Nullable Deadline divergenceDeadline;
   private @Nullable CompletableFuture<Void> genesisAppend;
+  private long inspectedLogPosition = CommittedLog.NO_POSITION;
+  private long dataPosition = Watermark.UNKNOWN;
 
   Verifying(RoleContext context) {
     this.context = context;
@@ -33,6 +36,7 @@ final class Verifying implements RoleState {
   public RoleState runStep() throws DatabaseException {
     context.mysql().checkHealth();
     if (!context.isLogCurrent()) {
+      inspectObserverData();
       return this;
     }
     DatabaseState state = Objects.requireNonNull(context.mysql().readState(), "database state");
@@ -63,6 +67,38 @@ final class Verifying implements RoleState {
       return Cloning.start(context, "MySQL has no data");
     }
     return verifyGtids();
+  }
+
+  /**
+   * Returns the position from which the log continues an observer's data, once that is known
+   * without a leader. Otherwise {@link Watermark#UNKNOWN}.
+   */
+  long getDataPosition() {
+    return dataPosition;
+  }
+
+  /** After the loss of all voters, this decides whether {@code nodes promote} accepts the data. */
+  private void inspectObserverData() throws DatabaseException {
+    CommittedLog log = context.getLog();
+    long logPosition = log.getLastPosition();
+    if (context.consensus().isVoter()
+        || context.consensus().getState().leaderId() != null
+        || logPosition == inspectedLogPosition) {
+      return;
+    }
+    DatabaseState state = Objects.requireNonNull(context.mysql().readState(), "database state");
+    Genesis genesis = log.getGenesis();
+    boolean isCandidate =
+        genesis != null
+            && !state.conflictsWith(genesis)
+            && !(state.origin() == DatabaseState.Origin.EMPTY && genesis.hasBaseData())
+            && context.isDatabaseWithinLog();
+    long position =
+        isCandidate
+            ? log.findLongestPrefix(context.replication().readExecutedGtids())
+            : CommittedLog.NO_POSITION;
+    dataPosition = position == CommittedLog.NO_POSITION ? Watermark.UNKNOWN : position;
+    inspectedLogPosition = logPosition;
   }
 
   private boolean isCloneFasterThanReplay() {
@@ -137,7 +173,9 @@ final class Verifying implements RoleState {
 
   @Override
   public boolean canRecoverLocally() {
-    return isSeed() || context.getLog().getGenesis() != null;
+    return inspectedLogPosition != CommittedLog.NO_POSITION
+        ? dataPosition != Watermark.UNKNOWN
+        : isSeed() || context.getLog().getGenesis() != null;
   }
 
   @Override

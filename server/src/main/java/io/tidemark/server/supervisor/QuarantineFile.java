@@ -99,6 +99,9 @@ final class QuarantineFile {
             .anyMatch(
                 mark ->
                     mark.keys() != null
+                        // No repair by keys saves the rows in which an observer differs.
+                        || (!consensus.isVoter()
+                            && mark.reasons().contains(QuarantineReason.COMPARISON))
                         || mark.reasons().contains(QuarantineReason.UNDECIDED)
                         || mark.reasons().contains(QuarantineReason.ACCEPTED_LOSS));
   }
