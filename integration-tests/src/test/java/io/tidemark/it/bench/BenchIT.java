@@ -90,11 +90,13 @@ class BenchIT {
                         cluster.runCommand(
                             "bench-worker", "--coordinator", address, "--role", role)));
 
-    JsonNode report = runBench("--listen", address, "--workers", 3, "--watch-shards", 1);
+    // Traffic is divided by the read-backs that complete within the duration, and three JVMs that
+    // start without a warm-up can take seconds for their first one on a loaded machine.
+    JsonNode report = runBenchFor(10, "--listen", address, "--workers", 3, "--watch-shards", 1);
 
     workers.get().forEach(CommandResult::assertSuccess);
     assertThat(report.at("/clock/max_error_ms").asDouble()).isPositive();
-    assertThat(report.at("/details/watched_read_back_ms_by_second")).hasSize(2);
+    assertThat(report.at("/details/watched_read_back_ms_by_second")).hasSize(10);
     assertThat(report.at("/details/read_back_ms_by_worker")).hasSize(2);
     assertThat(report.at("/details/event_ms_by_shard")).hasSize(2);
     assertThat(report.at("/details/workers").findValuesAsText("host"))
@@ -162,22 +164,27 @@ class BenchIT {
   }
 
   private static JsonNode runBench(Object... options) throws Exception {
+    return runBenchFor(2, options);
+  }
+
+  private static JsonNode runBenchFor(int durationSeconds, Object... options) throws Exception {
     Stream<Object> common =
         Stream.of(
             "bench",
             "--json",
             "--rate=100",
             "--consumers=3",
-            "--duration=2s",
+            "--duration=" + durationSeconds + "s",
             "--warmup=0s",
             "--orders=1000",
             "--seed=1");
     JsonNode report =
         cluster.runCommand(Stream.concat(common, Stream.of(options)).toArray()).parseJson();
     assertThat(report.get("wrong_count").asLong()).isZero();
-    assertThat(report.at("/counts/acknowledged_writes").asLong()).isBetween(300L, 500L);
+    assertThat(report.at("/counts/acknowledged_writes").asLong())
+        .isBetween(150L * durationSeconds, 250L * durationSeconds);
     assertThat(report.at("/read_back_ms/count").asLong())
-        .isGreaterThan(900)
+        .isGreaterThan(450L * durationSeconds)
         .isEqualTo(report.at("/counts/events").asLong());
     assertThat(report.at("/counts/compared_copies").asInt()).isEqualTo(6);
     assertThat(report.get("server_cores").asDouble()).isPositive();
