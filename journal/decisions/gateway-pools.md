@@ -47,6 +47,7 @@ The figures are the most streams on one gateway in `PoolBalanceTest`, for 100 bu
 
 | Rate beyond that capacity | One gateway | While the pool grows | Outcome |
 | --- | --- | --- | --- |
+| Before: 1, and no scaling | 93, 98, 95 | Not reached | |
 | s² / 4 | At most 25 | 27 in one seed | A complete pool still lacked a stream after 120 s |
 | s³ | 16, 17, 17 | 35, 29, 34 | Consumers were still connected to the first three gateways when s reached 1 |
 | s³, and 0 for 20 s after the pool has grown | 16, 17, 16 | 18, 19, 18 | Chosen. A pool that stays at half the size still gets all of its consumers |
