@@ -367,7 +367,7 @@ class SelectionIT {
         BLOB                         | ''                    | NULL                  | {"base64": ""}
         """
             .lines()
-            .map(line -> line.split(" *\\| "))
+            .map(line -> line.split(" *\\| ", -1))
             .toList();
     var definitions = new StringJoiner(", ");
     var matchingValues = new StringJoiner(", ");
