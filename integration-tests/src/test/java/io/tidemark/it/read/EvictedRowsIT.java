@@ -264,9 +264,13 @@ class EvictedRowsIT {
 
   private static Map<String, String> queryRows(String table) throws Exception {
     Map<String, String> rows = new HashMap<>();
+    // MySQL evaluates a virtual column with the settings of the session that opened the table,
+    // which on the primary can be the writer's. The column has no decimals for zero.
+    String columns =
+        table.contains("computed") ? "id, parent, n, IF(n = 0, '0', CAST(n / 3 AS CHAR))" : "*";
     try (Connection connection = interfaces.cluster.openPrimaryConnection(0);
         Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery("SELECT * FROM " + table)) {
+        ResultSet result = statement.executeQuery("SELECT " + columns + " FROM " + table)) {
       while (result.next()) {
         List<String> values = new ArrayList<>();
         for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
