@@ -98,9 +98,18 @@ final class ShardRoute {
       if (ThreadLocalRandom.current().nextDouble() < computeReturnProbability(gateways.nodes)) {
         moveTo(gateways);
       } else {
-        gateways.nodes.getHealth().requestActiveLoad(shard);
+        requestLoads(gateways.nodes);
         postponeReturn();
       }
+    }
+  }
+
+  /** Refreshes the inputs of {@link #computeReturnProbability} that no probe round updates. */
+  private void requestLoads(NodeSet gateways) {
+    gateways.getHealth().requestActiveLoad(shard);
+    NodeHealth replicaHealth = nodeRouter.nodes.getHealth();
+    if (!replicaHealth.hasTraffic(!streams.isEmpty())) {
+      replicaHealth.requestActiveLoad(shard);
     }
   }
 
