@@ -106,3 +106,7 @@ The same layout and load in a third cluster, whose floor was 11 / 49. Replicas a
 
 **Question.** A twelfth has 4 shards per gateway and 12 consumers per machine, so it understates a gateway's input and overstates a consumer's connections.
 With 16 shards, 9 gateways and 75 consumers on 25 machines, each gateway and consumer machine has the load and the connections of the full size. Do pools register, spread evenly and survive a lost zone there?
+
+## Full size with pools
+
+**Question.** Do 108 gateways in three shard sets keep 21 million read-backs a second within twice the floor, where the slowest of 577 machines decide the tail? What does a lost zone cost there, and how do the replicas do alone?
