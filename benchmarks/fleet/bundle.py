@@ -5,6 +5,7 @@ import argparse
 import json
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from layout import GATEWAY_PORT, NODE_DATA_DIRECTORY, POOLS_MARKER_NAME, create_layout, load_layout
@@ -52,11 +53,15 @@ def add_release(arguments: argparse.Namespace) -> None:
         *("cluster", "init", "--hosts", hosts_file, "--output-dir", cluster),
         *("--node-data-dir", NODE_DATA_DIRECTORY),
     )
-    for host in layout.gateways:
+
+    def issue_certificate(host: str) -> None:
         run_command(
             *("certificates", "issue-gateway", "--client-config", cluster / "client.json"),
             *("--host", host, "--output", cluster / "bundles" / host),
         )
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(issue_certificate, layout.gateways))
     has_pools = not (arguments.without_zones or arguments.without_pools)
     config = json.loads((cluster / "client.json").read_text())
     (cluster / "client-direct.json").write_text(json.dumps(config | {"direct": True}))
