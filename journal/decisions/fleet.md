@@ -76,3 +76,54 @@ One run with 4 shards, 25 consumers of all shards, and 256 MiB heaps on the shar
 - The cause of one consumer's p99 of 14 s in the 5-minute run. Its logs were not kept. It received every event.
 - A run long enough to see a shard's p99 return after the loss of a node at 48 shards. With 2 shards it was under 300 ms within 5 s of losing the primary.
 - CUBIC against BBR in alternating runs.
+
+## The keys-only run that the manual used to report
+
+| Machines | Cores each | Run |
+| --- | --- | --- |
+| 48 | 5 | A primary |
+| 96 | 7 | A replica |
+| 300 | 3 | One consumer of all shards, connected directly to the replicas |
+| 24 | 3 | The writers of two shards |
+
+```sh
+bin/tidemark bench --client-config client.json --listen 0.0.0.0:9000 --workers 324 --workload single-row \
+  --consumers 300 --keys-only --key-skew 0.6 --orders 20000 --warmup 50s --duration 300s --json
+```
+
+Two options make this load lighter than the [one-machine comparison](../../docs/performance.md). Events carry only keys, because rows would saturate a replica's link. The key skew is below the default of 0.99, whose busiest row saturates when a commit takes 11.6 ms. All machines used CUBIC congestion control, and the nodes' machines touched 10 GiB of memory once before the start, so that the hypervisor had provided it.
+
+| Figure | Result |
+| --- | --- |
+| Commits a second | 69,985 |
+| Verified read-backs a second, for 5 minutes | 20,995,421, all answered by replicas |
+| Commit to read-back: p50, p99, p99.9 | 53 ms, 114 ms, 256 ms |
+| Commit to event: p50, p99 | 38 ms, 74 ms |
+| Commit alone: p50, p99 | 23 ms, 47 ms |
+| p99 per shard: best, median, worst | 81 ms, 106 ms, 389 ms |
+| p99 per consumer: best, median, second worst, worst | 93 ms, 108 ms, 573 ms, 14.3 s |
+| Wrong answers, failed reads, undelivered events | 0 of 7.14 billion, and 144 equal copies |
+| Cache hit rate | 100% |
+| Cores: primaries' MySQL, primaries' nodes | 42, 26 |
+| Cores: replicas' MySQL, replicas' nodes | 22, 90 |
+| Cores: consumers, writers | 156, 13 |
+| Shortest network round trip; bound on a worker's clock error | 2.0 ms; 2.5 ms |
+
+With full rows, one run of 30 s at commit e2265c8d on noisier hosts had a p50 of 55 ms and a p99 of 717 ms. The floor of the model in `benchmarks/fleet` there was 7 and 35 ms.
+
+The network limits the latency. A read-back takes about four round trips in sequence, and all but the writer's half cross a replica's link. With 4 shards at the same load per machine, a plain TCP echo took 1.4 to 2.2 ms between primaries, but 5.5 to 7.6 ms from a loaded replica, with a p99 of 12 to 26 ms.
+
+### Its faults at full load
+
+A second run in the same cluster, with `--warmup 38s --duration 50s --watch-shards 22,23,24`, had one kind of fault in each watched shard. A node that lost power was started again 6 s later. None of 1.76 billion read-backs was wrong, failed or missing, and all 144 copies were equal.
+
+| Period | Highest p99 in one second, watched shards | p99 of the other 45 shards: median second, worst second |
+| --- | --- | --- |
+| Before the faults | 115 ms | 112 ms, 119 ms |
+| Two 200 ms pauses of a leader | 254 ms | 119 ms, 129 ms |
+| The 10 s after a primary's power loss | 2.6 s | 119 ms, 162 ms |
+| The 21 s after a replica's power loss | 3.3 s | 113 ms, 126 ms |
+
+The other shards were more than 20% above their earlier median for two seconds. The shards that had lost a node still had a p99 above 1 s when the load ended, 20 to 30 s later: 300 consumers need about 190 MB/s from the remaining replica, which leaves little to clear a backlog. Give each replica a link for twice its shard's whole traffic.
+
+Shards that share a machine do affect each other through its cores and disk, and so do shards that share a saturated consumer.

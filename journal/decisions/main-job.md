@@ -107,6 +107,63 @@ The same layout and load in a third cluster, whose floor was 11 / 49. Replicas a
 **Question.** A twelfth has 4 shards per gateway and 12 consumers per machine, so it understates a gateway's input and overstates a consumer's connections.
 With 16 shards, 9 gateways and 75 consumers on 25 machines, each gateway and consumer machine has the load and the connections of the full size. Do pools register, spread evenly and survive a lost zone there?
 
+Nodes and gateways had 4 cores, and load machines 3. Full rows, TLS and key skew 0.6; one run each, in two clusters.
+
+| Run | Commit | Event | Read-back | The median second's p99 | Median gateway: Java cores, cores withheld | Consumers' cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| The floor of the first cluster | 7 / 52 | 9 / 52 | 12 / 58 | | | |
+| d7f06fd5, 40 s | 13 / 58 | 24 / 115 | 31 / 194 | 143 | 1.6, 0.24 | 14.1 |
+| The floor of the second | 5 / 295 | 6 / 18 | 8 / 22 | | | |
+| 0289bd05, with the changes of [hot-path.md](hot-path.md), 25 s | 9.5 / 138 | 16 / 211 | 19 / 272 | 68 | 1.1, 0.07 | 10.7 |
+| The same with a thread for each consumer | 8.9 / 31 | 15 / 39 | 18 / 46 | 45 | 1.1, 0.04 | 10.5 |
+
+- **The second floor is not valid.** Its machines disagreed about the start time, so only 44% of its events arrived. The second cluster's hosts were also much quieter, so the rows do not isolate the changes' gain in latency.
+- **The threads' gain is not isolated either.** The run before them contained one handover, which delayed its shard by a second. Its median shard had a p99 of 48, against 39.
+- With a zone frozen for 30 s, d7f06fd5 had a commit p99 of 3.4 s in the first second and under 0.5 s from the seventh on. It had 1.0 to 1.6 s for 11 s after the zone's restart. See [lost-zone.md](lost-zone.md).
+
 ## Full size with pools
 
 **Question.** Do 108 gateways in three shard sets keep 21 million read-backs a second within twice the floor, where the slowest of 577 machines decide the tail? What does a lost zone cost there, and how do the replicas do alone?
+
+5200988f on 427 machines, because at most 500 were available: two consumers shared each machine of 6 cores, and each had a client per shard set. Nodes had 4 cores, against 6 in the first table.
+[docs/sizing.md](../../docs/sizing.md#48-shards) has the command and the counts. The runs were in this order: gateways, the floor, the lost zone, direct. The model's gateway and direct patterns did not run, nor did 1.5 times the peak or the key skew of 0.99.
+
+**The target is missed: 758 ms is 11 times the floor,** against 20 times before, on hosts whose floor is twice as high. The median is 1.9 times the floor's, against 8.
+
+| From the scheduled commit to | Floor | Through gateways | p99 by shard: median, 90%, last | p99 by consumer machine: median, 90%, last |
+| --- | --- | --- | --- | --- |
+| The acknowledgment | 6.5 / 50 | 11 / 729 | 78, 1,507, 3,850 | |
+| The event | 9.5 / 56 | 21 / 745 | 130, 1,516, 3,883 | 741, 762, 836 |
+| The verified read-back | 13 / 67 | **25 / 758** | 184, 1,532, 3,899 | 745, 786, 893 |
+
+| Median machine | Cores: Java, MySQL, kernel and tunnel, idle | Withheld by the host (highest) | Disk busy | MB/s out | Packets/s | Round trip |
+| --- | --- | --- | --- | --- | --- | --- |
+| First primary | 0.7, 0.7, 0.5, 1.6 | 0.5 (2.2) | 37% | 4 | 8,300 | 3.2 / 32 |
+| Other node | 0.7, 0.6, 0.6, 1.6 | 0.4 (2.1) | 36% | 8 | 9,200 | 3.2 / 33 |
+| Gateway | 1.1, none, 0.8, 1.5 | 0.4 (1.9) | 0 | 98 | 13,600 | 3.4 / 29 |
+| Two consumers | 1.0, none, 0.6, 3.4 | 0.9 (4.0) | 0 | 72 in | 6,000 | 3.6 / 44 |
+
+**The fan-out no longer decides the tail; the commits do.** The replicas' round trip is 3 ms instead of 12, and the slowest consumer machine is within 1.2 times the median, instead of 100.
+In the seconds without a commit backlog, the read-back p99 was 100 to 170 ms, and the commit p99 35 to 60.
+
+| Last | Why |
+| --- | --- |
+| Shards 1, 6, 38, 20, 18, 4 and 3, at 0.8 to 3.9 s | Each changed its primary in the measured time. There were 19 such changes in the 2 minutes. 15 of the 18 shards with a commit p99 above 170 ms had one |
+| Shard 1, the slowest | Two of its three machines lost a core each, and the primary role alternated between them. Only here was flow control notable, with 6 s |
+| Shard 12, at 2.0 s | No handover and no flow control; the cause is unknown |
+| The 30 shards without a handover | Their median read-back p99 was 141 ms, or 2.1 times the floor |
+
+From sending a transaction to its acknowledgment, the p99 was only 90 ms. The rest is the writers' queue: 128 connections at 1,458 to 1,822 tx/s allow a commit 70 to 88 ms, and the busiest row about as much.
+A starved primary passes that limit, and its backlog grows until the handover, which takes about 7 s to decide. These data do not separate the starvation's share from the handover's own pause and the cold new primary.
+
+**The lost zone misses its target.** Commit p99 was 2.3 s in the first second, rose to 11 s, and was 2 s at the end, 70 s after the restart. In the median shard it was 0.7 s. The three slowest shards each had a surviving machine that lost 1.8 of its 4 cores.
+Flow control delayed commits for 1.1 s per second, summed over the surviving nodes. Read-backs added little to the commits' delay, and no primary answered one.
+
+**Direct is far worse than in the first table,** at 54 / 12,124. It ran on 4 cores instead of 6, three and a half minutes after the zone's restart, beside the gateways' subscriptions. The slowest shards' replicas had 0.3 to 0.7 idle cores.
+Events were up to 21 s late where commits were at most 6 s late, and primaries answered 8.1 million reads. Whether the admission of consumers that are behind prolonged this is not known.
+
+**What stands in the way, in order:**
+1. A shard's commits do not survive a starved machine. Fewer thread hand-offs in the commit path, a handover within about a second of a growing commit queue, and a warm successor would each help. None is measured.
+2. The applier and flow control on a starved replica that is the only one left.
+3. Consumer machines with up to two thirds of their cores withheld, which raise the healthy shards' p99 from about 50 at the commit to 141.
+4. 527 bytes per read-back through gateways, of which the standby's duplicates are an unknown part.
