@@ -349,13 +349,16 @@ public final class LocalCluster implements AutoCloseable {
   /** Excludes a concurrent 'cluster start' until {@code start} has written its pid files. */
   synchronized void runStartLocked(DirectoryLock.Action<InterruptedException> start)
       throws IOException, InterruptedException {
-    try (FileChannel lockFile =
-        FileChannel.open(
-            directory.path().resolve(".lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
-      lockFile.lock();
-      start.run();
+    // A file lock belongs to the process, and throws if another of its threads holds it.
+    synchronized (LocalCluster.class) {
+      try (FileChannel lockFile =
+          FileChannel.open(
+              directory.path().resolve(".lock"),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE)) {
+        lockFile.lock();
+        start.run();
+      }
     }
   }
 
