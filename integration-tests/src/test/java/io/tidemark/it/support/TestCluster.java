@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
-import io.tidemark.cli.cluster.ProcessIdentity;
 import io.tidemark.cli.support.Polling;
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.client.ClientConfig;
@@ -176,13 +175,13 @@ public final class TestCluster implements AutoCloseable {
   /** Sends a signal such as {@code STOP} or {@code CONT} to the node's JVM. */
   public void signalNode(String nodeId, String signalName)
       throws IOException, InterruptedException {
-    ProcessIdentity.sendSignal(List.of(cluster.findProcess(nodeId).orElseThrow()), signalName);
+    Signals.sendSignal(cluster.findProcess(nodeId).orElseThrow(), signalName);
   }
 
   /** Sends a signal to the node's MySQL server. */
   public void signalMysql(String nodeId, String signalName)
       throws IOException, InterruptedException {
-    ProcessIdentity.sendSignal(List.of(cluster.findMysqlProcess(nodeId).orElseThrow()), signalName);
+    Signals.sendSignal(cluster.findMysqlProcess(nodeId).orElseThrow(), signalName);
   }
 
   public TidemarkClient connectClient() {
