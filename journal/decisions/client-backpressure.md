@@ -57,6 +57,11 @@ With the chosen window, after a 12 s pause, on two cores. No read failed.
 The old client recovered too, in 3 to 4 s with 300 to 307 MB. The 100 ms window took 8 s and 294 to 296 MB.
 The chosen one used 289 to 291 MB; its runs were starved of CPU, so their times are not comparable.
 
+## The frame's size
+
+With compact frames `CatchUpIT` sometimes had 11,700 to 12,000 pending reads for keys only. One frame held 6,300 events, a whole initial window, and its credit returned at the poll, before its reads started.
+The next frame, being small on the link, then overtook their results. Frames without rows now end at 32 KiB. The queue of undecoded frames was suspected first, wrongly.
+
 ## 1,000 consumers in one process
 
 The cause is garbage collection. Once the data in flight exceeds the young generation, most of it survives

@@ -29,9 +29,16 @@ final class ConnectionSubscriptions {
   /** Bounds how long one subscriber that is catching up occupies the event loop. */
   private static final int MAX_FRAME_BYTES = 256 << 10;
 
+  /**
+   * About 800 events. A client returns a frame's credit before it starts the frame's read-backs, so
+   * a frame must be small beside the client's window.
+   */
+  private static final int MAX_KEYS_ONLY_FRAME_BYTES = 32 << 10;
+
   private final class OpenSubscription implements AdmittedSubscription.Backpressure {
     final int id;
     final int shard;
+    final int maxFrameBytes;
     final AtomicBoolean isPollScheduled = new AtomicBoolean();
     final AdmittedSubscription admitted;
     final ServerSubscription cursor;
@@ -45,6 +52,7 @@ final class ConnectionSubscriptions {
     OpenSubscription(Message.Subscribe request) {
       id = request.id();
       shard = request.shard();
+      maxFrameBytes = request.keysOnly() ? MAX_KEYS_ONLY_FRAME_BYTES : MAX_FRAME_BYTES;
       creditBytes = request.creditBytes();
       EventFormat format =
           connection.getClientCapabilities().hasCapability(Capability.COMPACT_EVENTS)
@@ -225,7 +233,8 @@ final class ConnectionSubscriptions {
     }
     try {
       Delivery delivery =
-          subscription.cursor.poll((int) Math.min(MAX_FRAME_BYTES, subscription.creditBytes));
+          subscription.cursor.poll(
+              (int) Math.min(subscription.maxFrameBytes, subscription.creditBytes));
       if (delivery == null) {
         return false;
       }
