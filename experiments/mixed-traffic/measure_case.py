@@ -1,0 +1,153 @@
+#!/usr/bin/env python3
+"""Runs the checkout's `bench` on a temporary shard, and prints latencies and each thread's cores.
+
+Run it in a checkout's root. Arguments that it does not know go to `bench`.
+"""
+
+import argparse
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+TIDEMARK = "bin/tidemark"
+RATE_PATTERN = re.compile(r"tidemark_(read|stream_replayed|binary_flushes|flow|admission_back)")
+MIN_LISTED_CORES = 0.1
+
+
+def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--base-port", type=int, default=7300)
+    parser.add_argument("--gateways", type=int, default=0)
+    parser.add_argument("--settings", help="the settings section, as YAML")
+    parser.add_argument("--buffer-pool", help="innodb_buffer_pool_size")
+    parser.add_argument("--warmup-s", type=int, default=15)
+    parser.add_argument("--duration-s", type=int, default=10)
+    parser.add_argument("--kill-primary-s", type=int, help="seconds into the measured time")
+    return parser.parse_known_args()
+
+
+def run_cluster_command(directory: Path, *arguments: str) -> str:
+    command = [TIDEMARK, "cluster", *arguments, "--data-dir", str(directory)]
+    return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+
+def start_cluster(directory: Path, options: argparse.Namespace) -> None:
+    run_cluster_command(directory, "start", "--base-port", str(options.base_port))
+    if options.settings or options.buffer_pool:
+        run_cluster_command(directory, "stop")
+        file = directory / "cluster.yaml"
+        text = re.sub(r"(?m)^settings:.*\n", "", file.read_text())
+        if options.buffer_pool:
+            text = re.sub(r"(innodb_buffer_pool_size:).*", rf"\1 {options.buffer_pool}", text)
+        file.write_text(f"{text}settings: {options.settings or '{}'}\n")
+        run_cluster_command(directory, "start", "--base-port", str(options.base_port))
+
+
+def list_nodes(status: Any) -> list[dict[str, Any]]:
+    if isinstance(status, dict) and "mysql_pid" in status:
+        return [status]
+    children = status.values() if isinstance(status, dict) else status
+    is_container = isinstance(status, (dict, list))
+    return [node for child in children for node in list_nodes(child)] if is_container else []
+
+
+def read_thread_times(roles_by_pid: dict[int, str]) -> Counter[tuple[str, str]]:
+    """Returns the CPU nanoseconds by role and by thread name without digits."""
+    times_ns: Counter[tuple[str, str]] = Counter()
+    for pid, role in roles_by_pid.items():
+        for thread in Path(f"/proc/{pid}/task").glob("*"):
+            with suppress(OSError):
+                name = re.sub(r"\d+|tidemark-", "", (thread / "comm").read_text().strip())
+                times_ns[role, name] += int((thread / "schedstat").read_text().split()[0])
+    return times_ns
+
+
+def print_report(report: dict[str, Any], cores: dict[tuple[str, str], float]) -> None:
+    for name in ("commit", "event", "read_back", "cold_read", "job_read_back", "catch_up"):
+        if (latencies := report[f"{name}_ms"])["count"]:
+            print(name, "/".join(f"{latencies[key]:.0f}" for key in ("p50", "p99", "max")), end=" ")
+    print(f"catch-up/s {report['catch_up_events_per_s']:.0f} hits {report['hit_rate']:.3f}", end="")
+    print(f" B {report['bytes_per_read_back']:.0f} steal {report['steal_cores']}", end="")
+    print(" wrong", report["wrong_count"], report["warning"])
+    for name in ("commit", "read_back"):
+        seconds = report["details"][f"{name}_ms_by_second"]
+        print(name, "p99s", ",".join(f"{second['p99']:.0f}" for second in seconds))
+    rates = report["details"]["server_rates_per_s"].items()
+    print(*(f"{re.sub('tidemark_|_total', '', name)} {rate:.0f}" for name, rate in rates
+            if RATE_PATTERN.match(name) and rate >= 0.5 and "latency" not in name))
+    for role in sorted({role for role, _ in cores}):
+        threads = sorted(((used, key[1]) for key, used in cores.items() if key[0] == role))[::-1]
+        listed = (f"{name} {used:.1f}" for used, name in threads if used >= MIN_LISTED_CORES)
+        print(f"{role} {sum(used for used, _ in threads):.1f}:", *listed)
+
+
+def run_bench(directory: Path, options: argparse.Namespace, bench_arguments: list[str],
+              gateways: list[subprocess.Popen[bytes]]) -> None:
+    nodes = list_nodes(json.loads(run_cluster_command(directory, "status", "--json")))
+    log = directory / "bench.log"
+    with log.open("w") as errors:
+        bench = subprocess.Popen(
+            [TIDEMARK, "bench", "--client-config", str(directory / "bench.json"), "--json",
+             f"--warmup={options.warmup_s}s", f"--duration={options.duration_s}s",
+             *bench_arguments], stdout=subprocess.PIPE, stderr=errors)
+    roles_by_pid = {bench.pid: "bench"} | {gateway.pid: "gateways" for gateway in gateways}
+    for node in nodes:
+        roles_by_pid |= {node["pid"]: node["role"], node["mysql_pid"]: f"{node['role']}-mysql"}
+    while "Starting the load" not in log.read_text() and bench.poll() is None:
+        time.sleep(0.1)
+    time.sleep(options.warmup_s)
+    print("Measuring", roles_by_pid, file=sys.stderr, flush=True)
+    start_times_ns = read_thread_times(roles_by_pid)
+    if options.kill_primary_s is not None:
+        time.sleep(options.kill_primary_s)
+        for pid, role in roles_by_pid.items():
+            if role.startswith("primary"):
+                os.kill(pid, signal.SIGKILL)
+    time.sleep(options.duration_s - (options.kill_primary_s or 0))
+    used_ns = read_thread_times(roles_by_pid) - start_times_ns
+    if options.kill_primary_s is not None:
+        run_cluster_command(directory, "start", "--base-port", str(options.base_port))
+    output = bench.communicate()[0]
+    if bench.returncode:
+        print(log.read_text()[-400:])
+    cores = {key: time_ns / 1e9 / options.duration_s for key, time_ns in used_ns.items()}
+    print_report(json.loads(output), cores)
+
+
+def main() -> None:
+    options, bench_arguments = parse_arguments()
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        gateways: list[subprocess.Popen[bytes]] = []
+        try:
+            start_cluster(directory, options)
+            config = json.loads((directory / "client.json").read_text())
+            addresses = [f"127.0.0.1:{options.base_port + 20 + 2 * index}"
+                         for index in range(options.gateways)]
+            for address in addresses:
+                gateways.append(subprocess.Popen(
+                    [TIDEMARK, "gateway", "--listen", address,
+                     "--client-config", str(directory / "client.json")],
+                    env={"TIDEMARK_NODE_JAVA_OPTS": "-Xmx2g", **os.environ},
+                    stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+            config["gateways"] = [{"address": address, "tls": False} for address in addresses]
+            (directory / "bench.json").write_text(json.dumps(config))
+            run_bench(directory, options, bench_arguments, gateways)
+        finally:
+            for gateway in gateways:
+                gateway.terminate()
+                gateway.wait()
+            run_cluster_command(directory, "stop")
+
+
+if __name__ == "__main__":
+    main()
