@@ -89,6 +89,7 @@ public final class BatchReader {
 
   void setFilter(EventFilter filter, boolean isInSnapshot) {
     this.filter = filter;
+    partlyReadBatch = null; // It can omit tables that only the previous filter rejects.
     if (selector != null) {
       selector.setFilter(filter, isInSnapshot);
     }
@@ -153,7 +154,7 @@ public final class BatchReader {
     }
     EncodedBatch batch = getLoadedBatch(load);
     pendingLoad = null;
-    if (batch == null) {
+    if (batch == null || !batch.isCompleteFor(filter)) {
       return findNextBatch(delivery);
     }
     if (loader != null && !batch.isLarge()) {
@@ -169,7 +170,8 @@ public final class BatchReader {
               ErrorCode.POSITION_EXPIRED,
               "the events after " + resumeToken + " are not in memory"));
     }
-    var load = loader.loadBatch(new BatchKey(resumeToken, sourceFormat), request.principal());
+    var load =
+        loader.loadBatch(new BatchKey(resumeToken, sourceFormat), request.principal(), filter);
     if (!load.isDone()) {
       load.whenComplete((loaded, error) -> onReadable.run());
     }
@@ -185,7 +187,8 @@ public final class BatchReader {
     loader.prefetchBatches(
         new BatchKey(batch.getEndToken(), sourceFormat),
         cache.getCapacityBytes() / 2 / turnoverBytes,
-        request.principal());
+        request.principal(),
+        filter);
   }
 
   /** An event that is too large to decode fails only the subscriptions that would receive it. */

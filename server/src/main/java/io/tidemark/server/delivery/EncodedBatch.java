@@ -13,6 +13,7 @@ import io.tidemark.server.log.LogWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,12 +63,15 @@ public final class EncodedBatch {
   private final int[] runEndIndexes;
   private final @Nullable LargeTransaction largeTransaction;
 
+  /** The tables of the transactions that a replay has not decoded. */
+  private final Set<TableName> omittedTables;
+
   /** Derived from the events, and owned by a {@link BatchIndexCache}. */
   private volatile @Nullable BatchIndex batchIndex;
 
   EncodedBatch(
       byte[] data, @Nullable LargeEvent largeEvent, EventHeader[] headers, Token endToken) {
-    this(data, largeEvent, headers, endToken, null);
+    this(data, largeEvent, headers, endToken, null, Set.of());
   }
 
   private EncodedBatch(
@@ -75,12 +79,14 @@ public final class EncodedBatch {
       @Nullable LargeEvent largeEvent,
       EventHeader[] headers,
       Token endToken,
-      @Nullable LargeTransaction largeTransaction) {
+      @Nullable LargeTransaction largeTransaction,
+      Set<TableName> omittedTables) {
     this.data = data;
     this.largeEvent = largeEvent;
     this.headers = headers;
     this.endToken = endToken;
     this.largeTransaction = largeTransaction;
+    this.omittedTables = omittedTables;
     this.runEndIndexes = new int[headers.length];
     int count = 0;
     for (int index = headers.length - 1; index >= 0; index--) {
@@ -97,7 +103,19 @@ public final class EncodedBatch {
    * endToken}.
    */
   public static EncodedBatch createPlaceholder(LargeTransaction transaction, Token endToken) {
-    return new EncodedBatch(new byte[0], null, new EventHeader[0], endToken, transaction);
+    return new EncodedBatch(new byte[0], null, new EventHeader[0], endToken, transaction, Set.of());
+  }
+
+  /** Returns this batch as one that lacks some transactions of {@code tables}. */
+  EncodedBatch withOmittedTables(Set<TableName> tables) {
+    return tables.isEmpty()
+        ? this
+        : new EncodedBatch(data, largeEvent, headers, endToken, null, Set.copyOf(tables));
+  }
+
+  /** Returns whether this batch has every event of its range that {@code filter} accepts. */
+  boolean isCompleteFor(EventFilter filter) {
+    return omittedTables.stream().noneMatch(filter::acceptsRowsOf);
   }
 
   /**

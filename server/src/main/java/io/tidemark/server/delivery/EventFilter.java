@@ -11,6 +11,8 @@ import java.util.stream.Collectors;
 /** Selects the events of a subscription. Implementations are immutable and thread-safe. */
 @FunctionalInterface
 public interface EventFilter {
+  EventFilter ALL = (table, scope) -> true;
+
   /**
    * Returns whether an event is delivered.
    *

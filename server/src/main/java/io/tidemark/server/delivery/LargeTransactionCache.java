@@ -137,30 +137,32 @@ public final class LargeTransactionCache {
     }
 
     @Override
-    public CompletableFuture<@Nullable EncodedBatch> loadBatch(BatchKey key, Principal principal) {
+    public CompletableFuture<@Nullable EncodedBatch> loadBatch(
+        BatchKey key, Principal principal, EventFilter filter) {
       return shareLoad(
           key,
           () ->
               key.format().equals(EventFormat.BINARY)
                   ? source.readBatch(
                       transaction, key.afterToken(), principal, batch -> storeBatch(key, batch))
-                  : loadBatch(key.toBinary(), principal)
+                  : loadBatch(key.toBinary(), principal, filter)
                       .thenCompose(binary -> transcodeBatch(binary, key, principal)));
     }
 
     @Override
-    public void prefetchBatches(BatchKey key, long maxBatchCount, Principal principal) {
+    public void prefetchBatches(
+        BatchKey key, long maxBatchCount, Principal principal, EventFilter filter) {
       if (maxBatchCount == 0 || key.getFirstPosition() > position) {
 
         return;
       }
       long remainingCount = Math.min(maxBatchCount, MAX_PREFETCH_COUNT) - 1;
       var unused =
-          loadBatch(key.toBinary(), principal)
+          loadBatch(key.toBinary(), principal, filter)
               .thenAccept(
                   batch -> {
                     if (batch != null && !batch.isLarge()) {
-                      prefetchBatches(key.moveAfter(batch), remainingCount, principal);
+                      prefetchBatches(key.moveAfter(batch), remainingCount, principal, filter);
                     }
                   });
     }

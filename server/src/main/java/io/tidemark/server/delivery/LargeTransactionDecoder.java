@@ -121,7 +121,7 @@ final class LargeTransactionDecoder implements LargeTransactionCache.Source {
             ReplayDecoder.openLargeTransaction(
                 transaction, key.afterToken(), getEventCount(), maxRowBytes, failures);
       }
-      EncodedBatch batch = decoder.readBatch(TARGET_BATCH_BYTES);
+      EncodedBatch batch = decoder.readBatch(TARGET_BATCH_BYTES, EventFilter.ALL);
       decoders.suspendDecoder(key.moveAfter(batch), decoder);
       decodedEventCount.add(batch.getEventCount());
       store.accept(batch);

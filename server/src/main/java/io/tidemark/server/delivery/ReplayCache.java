@@ -17,14 +17,20 @@ import org.jspecify.annotations.Nullable;
  * Loads and shares batches for subscribers that are behind the tail. A load reads its {@link
  * LogRange}, starts the next range's load and only then decodes, so the log is read sequentially
  * and decoded in parallel. A sole subscriber's batches are evicted as soon as it has read them,
- * because every young collection would otherwise copy the whole cache. Thread-safe.
+ * because every young collection would otherwise copy the whole cache. A load omits the bulk
+ * transactions that its subscriber rejects. If another subscriber needs one of them, a complete
+ * batch replaces the first. Thread-safe.
  */
 final class ReplayCache implements BatchLoader {
   private static final int PACED_EVENT_BYTES = 1024;
 
+  /** After this many bytes without another request, a subscriber counts as the sole one. */
+  private static final long MAX_SEQUENTIAL_BYTES = 32 << 20;
+
   /** A pending batch. The cache's lock guards the mutable fields. */
   private static final class Load {
     final BatchKey key;
+    final EventFilter filter;
     final CompletableFuture<@Nullable EncodedBatch> result = new CompletableFuture<>();
     // Set once this load has read its range.
     @Nullable BatchKey nextRangeKey;
@@ -33,8 +39,9 @@ final class ReplayCache implements BatchLoader {
     boolean isPrefetched;
     boolean isPaced;
 
-    Load(BatchKey key) {
+    Load(BatchKey key, EventFilter filter) {
       this.key = key;
+      this.filter = filter;
     }
   }
 
@@ -84,25 +91,26 @@ final class ReplayCache implements BatchLoader {
 
   @Override
   public synchronized CompletableFuture<@Nullable EncodedBatch> loadBatch(
-      BatchKey key, Principal principal) {
+      BatchKey key, Principal principal, EventFilter filter) {
     trackRequest(key);
     EncodedBatch cached = cache.findBatch(key);
-    if (cached != null) {
+    if (cached != null && cached.isCompleteFor(filter)) {
       return CompletableFuture.<@Nullable EncodedBatch>completedFuture(cached);
     }
     Load pending = loads.get(key);
     if (pending != null) {
       return pending.result;
     }
-    Load load = addLoad(key);
+    Load load = addLoad(key, cached == null ? filter : EventFilter.ALL);
     queue.submitTask(principal, key.getFirstPosition(), () -> runLoad(load));
     return load.result;
   }
 
   @Override
-  public synchronized void prefetchBatches(BatchKey key, long maxBatchCount, Principal principal) {
+  public synchronized void prefetchBatches(
+      BatchKey key, long maxBatchCount, Principal principal, EventFilter filter) {
     nextSequentialKey = key;
-    prefetchRanges(key, (int) Math.min(getMaxPrefetchCount(), maxBatchCount));
+    prefetchRanges(key, filter, (int) Math.min(getMaxPrefetchCount(), maxBatchCount));
   }
 
   @Override
@@ -120,7 +128,7 @@ final class ReplayCache implements BatchLoader {
       sequentialBytes = 0;
     } else if (previous != null) {
       sequentialBytes += previous.getRetainedBytes();
-      if (sequentialBytes > cache.getCapacityBytes()) {
+      if (sequentialBytes > Math.min(MAX_SEQUENTIAL_BYTES, cache.getCapacityBytes())) {
         cache.evictBatch(lastRequestedKey);
       }
     }
@@ -131,7 +139,7 @@ final class ReplayCache implements BatchLoader {
     return 2 * settings.replayThreads();
   }
 
-  private void prefetchRanges(BatchKey key, int rangeCount) {
+  private void prefetchRanges(BatchKey key, EventFilter filter, int rangeCount) {
     long position = key.getFirstPosition();
     if (rangeCount == 0
         || position > released.get()
@@ -140,31 +148,31 @@ final class ReplayCache implements BatchLoader {
     }
     EncodedBatch cached = cache.findBatch(key);
     Load load = loads.get(key);
-    if (cached != null) {
-      prefetchRanges(key.moveAfter(cached), rangeCount - 1);
+    if (cached != null && cached.isCompleteFor(filter)) {
+      prefetchRanges(key.moveAfter(cached), filter, rangeCount - 1);
     } else if (load == null) {
       if (loads.size() < getMaxPrefetchCount()) {
-        startPrefetch(key, rangeCount - 1);
+        startPrefetch(addLoad(key, cached == null ? filter : EventFilter.ALL), rangeCount - 1);
       }
     } else if (load.nextRangeKey != null) {
-      prefetchRanges(load.nextRangeKey, rangeCount - 1);
+      prefetchRanges(load.nextRangeKey, filter, rangeCount - 1);
     } else {
       load.prefetchCount = Math.max(load.prefetchCount, rangeCount - 1);
     }
   }
 
-  private Load addLoad(BatchKey key) {
-    Load load = new Load(key);
+  private Load addLoad(BatchKey key, EventFilter filter) {
+    Load load = new Load(key, filter);
     loads.put(key, load);
     return load;
   }
 
-  private void startPrefetch(BatchKey key, int prefetchCount) {
-    Load load = addLoad(key);
+  private void startPrefetch(Load load, int prefetchCount) {
     load.prefetchCount = prefetchCount;
     load.isPrefetched = true;
     // Live subscribers wait for the batches within a large transaction.
-    load.isPaced = key.afterToken().isEndOfPosition() && hasSeveralSubscriptions.getAsBoolean();
+    load.isPaced =
+        load.key.afterToken().isEndOfPosition() && hasSeveralSubscriptions.getAsBoolean();
     executor.scheduleTask(
         () -> runLoad(load), load.isPaced ? prefetchLimiter.reserveDelayNs(pacedPermitCount) : 0);
   }
@@ -175,9 +183,9 @@ final class ReplayCache implements BatchLoader {
       ReplayDecoder decoder = suspended != null ? suspended : readRange(load);
       synchronized (this) {
         load.nextRangeKey = load.key.moveAfter(decoder.getLastPosition());
-        prefetchRanges(load.nextRangeKey, load.prefetchCount);
+        prefetchRanges(load.nextRangeKey, load.filter, load.prefetchCount);
       }
-      EncodedBatch batch = decoder.readBatch(ReplayDecoder.TARGET_BATCH_BYTES);
+      EncodedBatch batch = decoder.readBatch(ReplayDecoder.TARGET_BATCH_BYTES, load.filter);
       decoders.suspendDecoder(load.key.moveAfter(batch), decoder);
       storeBatch(load, batch);
       load.result.complete(batch);

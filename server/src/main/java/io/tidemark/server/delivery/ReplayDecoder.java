@@ -3,10 +3,15 @@ package io.tidemark.server.delivery;
 import io.tidemark.mysql.decode.Change;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.change.CommittedChanges;
 import io.tidemark.server.log.LoggedTransaction;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +26,12 @@ final class ReplayDecoder implements AutoCloseable {
 
   /** An estimate of the range's log entries and of one buffered transaction or log chunk. */
   private static final long BASE_RETAINED_BYTES = 3 << 20;
+
+  /**
+   * A smaller transaction is always decoded, so that subscribers of different tables share the
+   * batches of ordinary traffic.
+   */
+  static final long MIN_OMITTED_BYTES = 32 << 10;
 
   private final Deque<LoggedTransaction> unopenedTransactions;
   private final long lastPosition;
@@ -66,17 +77,18 @@ final class ReplayDecoder implements AutoCloseable {
   /**
    * Returns the next batch, which ends with the range, at {@code targetBytes}, or before an event
    * that cannot be read; if that is its first event, the failure is thrown. A large transaction in
-   * a range is returned as a placeholder.
+   * a range is returned as a placeholder. A bulk transaction that {@code filter} rejects is
+   * omitted.
    */
-  EncodedBatch readBatch(int targetBytes) {
+  EncodedBatch readBatch(int targetBytes, EventFilter filter) {
     BatchEncoder encoder = BatchEncoder.createWithThreadBuffer(format);
     Token startToken = resumeToken;
+    Set<TableName> omittedTables = new HashSet<>();
     try {
-      if (!tryEncodeTransactions(encoder, targetBytes) && resumeToken.equals(startToken)) {
-        LoggedTransaction transaction = unopenedTransactions.remove();
-        resumeToken =
-            Token.endOf(startToken.historyId(), startToken.shard(), transaction.getPosition());
-        return EncodedBatch.createPlaceholder(LargeTransaction.of(transaction), resumeToken);
+      if (!tryEncodeTransactions(encoder, targetBytes, filter, omittedTables)
+          && resumeToken.equals(startToken)) {
+        LargeTransaction transaction = LargeTransaction.of(skipTransaction());
+        return EncodedBatch.createPlaceholder(transaction, resumeToken);
       }
     } catch (RuntimeException e) {
       close();
@@ -84,7 +96,7 @@ final class ReplayDecoder implements AutoCloseable {
         throw e;
       }
     }
-    return encoder.build(resumeToken);
+    return encoder.build(resumeToken).withOmittedTables(omittedTables);
   }
 
   long getMaxRowBytes() {
@@ -112,9 +124,14 @@ final class ReplayDecoder implements AutoCloseable {
   }
 
   /** Returns false if it stops before a large transaction. */
-  private boolean tryEncodeTransactions(BatchEncoder encoder, int targetBytes) {
+  private boolean tryEncodeTransactions(
+      BatchEncoder encoder, int targetBytes, EventFilter filter, Set<TableName> omittedTables) {
     while (hasRemaining() && encoder.getByteCount() < targetBytes) {
       if (openEvents == null) {
+        if (mayOmit(unopenedTransactions.element(), filter)) {
+          omittedTables.addAll(Objects.requireNonNull(skipTransaction().getTables()));
+          continue;
+        }
         List<Change> changes =
             TransactionEventReader.bufferChanges(
                 unopenedTransactions.element(),
@@ -129,6 +146,21 @@ final class ReplayDecoder implements AutoCloseable {
       encodeEvents(openEvents, encoder, targetBytes);
     }
     return true;
+  }
+
+  /** A placeholder is better for a large transaction, because it serves every subscriber. */
+  private static boolean mayOmit(LoggedTransaction transaction, EventFilter filter) {
+    long logBytes = CommittedChanges.getSizeBytes(transaction);
+    return logBytes >= MIN_OMITTED_BYTES
+        && logBytes <= TransactionEventReader.MAX_BUFFERED_LOG_BYTES
+        && LargeTransaction.of(transaction).isRejectedBy(filter);
+  }
+
+  private LoggedTransaction skipTransaction() {
+    LoggedTransaction transaction = unopenedTransactions.remove();
+    resumeToken =
+        Token.endOf(resumeToken.historyId(), resumeToken.shard(), transaction.getPosition());
+    return transaction;
   }
 
   private void encodeEvents(TransactionEventReader events, BatchEncoder encoder, int targetBytes) {

@@ -13,7 +13,7 @@ public record StreamSettings(
         long tailBytes,
     @Setting(
             defaultValue = "heap / 20",
-            defaultMax = "32MiB",
+            defaultMax = "512MiB",
             description = "Memory for batches that subscribers behind the tail share")
         long replayCacheBytes,
     @Setting(
