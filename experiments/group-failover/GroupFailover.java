@@ -8,12 +8,12 @@ import java.util.concurrent.atomic.*;
 
 /**
  * Runs 300 groups of 10 members on 10 clients beside one writer. Real members have threads, so those
- * of most groups only send heartbeats. Every 5 s it prints the other groups' longest times without
- * an event, and how often their shard changed its owner.
+ * of all but {@code realGroupCount} groups only send heartbeats. Every 5 s it prints the real
+ * groups' longest times without an event, and how often their shard changed its owner.
  */
 public class GroupFailover {
-  static final int GROUP_COUNT = 15;
-  static final int IDLE_GROUP_COUNT = 285;
+  static final int GROUP_COUNT = Integer.getInteger("realGroupCount", 15);
+  static final int IDLE_GROUP_COUNT = 300 - GROUP_COUNT;
   static final int MEMBER_COUNT = 10;
 
   public static void main(String[] arguments) throws Exception {
