@@ -26,6 +26,8 @@ KEY_PROPAGATION_TIMEOUT_S = 2.0
 # After this many refusals within ROLE_CHECK_INTERVAL_S, the other gateways of a tier count as
 # failing too.
 TIER_FAILURE_COUNT = 2
+# These errors show that a replica is slow, which is no reason to use the primary.
+SLOW_NODE_CODES = ("OVERLOADED", "NOT_VISIBLE_YET")
 
 logger = logging.getLogger("tidemark")
 
@@ -86,6 +88,7 @@ class Router:
         self._failure_times_by_gateway: dict[httpx.Client, float] = {}
         self._selected_node = self._nodes[0]
         self._failed_node: httpx.Client | None = None
+        self._slow_node: httpx.Client | None = None
         self._next_check_time = time.monotonic()
         self._first_rejection_time = self._last_rejection_time = -math.inf
 
@@ -142,18 +145,32 @@ class Router:
     def select_node(self) -> httpx.Client:
         with self._lock:
             if self._failed_node or time.monotonic() >= self._next_check_time:
-                self._selected_node = _find_healthy_node(self._list_candidates()) or self._nodes[0]
-                self._failed_node = None
+                self._selected_node = self._find_best_node()
+                self._failed_node = self._slow_node = None
                 self._next_check_time = time.monotonic() + ROLE_CHECK_INTERVAL_S
             return self._selected_node
 
-    def report_failure(self, node: httpx.Client) -> None:
+    def _find_best_node(self) -> httpx.Client:
+        roles = _check_roles(self._list_candidates())
+        if "replica" not in roles.values() and self._slow_node in self._nodes:
+            roles |= _check_roles([self._slow_node])
+        # A primary needs one follower. If no other node responds, that is a silent one.
+        has_follower = any(roles.get(node) == "recovering" for node in self._nodes)
+        needs_follower = "primary" in roles.values() and not has_follower
+        for role in ("replica", "silent", "primary") if needs_follower else ("replica", "primary"):
+            for node in roles:
+                if roles[node] == role and (role != "silent" or node in self._nodes):
+                    return node
+        return self._nodes[0]
+
+    def report_failure(self, node: httpx.Client, is_slow: bool = False) -> None:
         with self._lock:
             self._nodes.sort(key=lambda other: other is node)
             if self._is_gateway(node):
                 self._failure_times_by_gateway[node] = time.monotonic()
             if node is self._selected_node:
                 self._failed_node = node
+                self._slow_node = node if is_slow else None
 
     def rotate_node(self, node: httpx.Client) -> None:
         """Prefer the other healthy nodes to `node`, which remains a candidate."""
@@ -178,7 +195,8 @@ class Router:
                     self._is_gateway(node) or self._record_rejection() < KEY_PROPAGATION_TIMEOUT_S
                 )
             if error.is_retryable:
-                self.report_failure(node)
+                is_timeout = isinstance(error.__cause__, httpx.ReadTimeout)
+                self.report_failure(node, is_timeout or error.code in SLOW_NODE_CODES)
             raise
 
     def _record_rejection(self) -> float:
@@ -226,8 +244,8 @@ def _update_order(
     return result
 
 
-def _find_healthy_node(nodes: Sequence[httpx.Client]) -> httpx.Client | None:
-    """Return the first replica of `nodes` that answers, or else the first such primary.
+def _check_roles(nodes: Sequence[httpx.Client]) -> dict[httpx.Client, str | None]:
+    """Return the roles of `nodes` in the order of their answers, up to the first replica.
 
     Checks start in the order of `nodes`. Their concurrency quadruples after each
     HEALTH_CHECK_STAGGER_S without an answer, so that the timeouts of silent nodes do not add up.
@@ -241,7 +259,7 @@ def _find_healthy_node(nodes: Sequence[httpx.Client]) -> httpx.Client | None:
         finally:
             results.put((node, role))
 
-    primary = None
+    roles: dict[httpx.Client, str | None] = {}
     started_count = finished_count = 0
     concurrency = 1
     while finished_count < len(nodes):
@@ -254,17 +272,20 @@ def _find_healthy_node(nodes: Sequence[httpx.Client]) -> httpx.Client | None:
             concurrency = min(4 * concurrency, len(nodes))
             continue
         finished_count += 1
+        roles[node] = role
         if role == "replica":
-            return node
-        if role == "primary":
-            primary = primary or node
-    return primary
+            break
+    return roles
 
 
 def _find_role(node: httpx.Client) -> str | None:
-    """Return the role in which `node` is healthy, if any."""
-    with suppress(httpx.RequestError, RuntimeError):  # A closed client raises RuntimeError.
+    """Return the role of `node`, "silent" if it accepts only the request, or None if it is down."""
+    try:
         for role in ("replica", "primary"):
             if node.get(f"/health/{role}", timeout=HEALTH_CHECK_TIMEOUT_S).is_success:
                 return role
-    return None
+    except httpx.ReadTimeout:
+        return "silent"
+    except (httpx.RequestError, RuntimeError):  # A closed client raises RuntimeError.
+        return None
+    return "recovering"
