@@ -124,9 +124,7 @@ final class ReportBuilder {
         deliveredCount,
         Math.max(0, countExpectedEvents(settings) - deliveredCount),
         measurements.getCount(Counter.FAILED_READ),
-        usage.primaryIds().stream()
-            .mapToLong(id -> total.readCountsByNode().getOrDefault(id, 0L))
-            .sum(),
+        usage.primaryReadCount(),
         measurements.getCount(Counter.INCOMPLETE_STREAM),
         copyCount,
         usage.nodeCount());

@@ -9,11 +9,9 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,7 +32,14 @@ final class ServerMetrics {
   /** The start of a gateway's id in read results. */
   private static final String GATEWAY_PREFIX = "gateway ";
 
-  record Sample(String nodeId, boolean isPrimary, long timeNs, Map<String, Double> counters) {}
+  record Sample(String nodeId, boolean isPrimary, long timeNs, Map<String, Double> counters) {
+    long countReads() {
+      return counters.entrySet().stream()
+          .filter(counter -> counter.getKey().startsWith("tidemark_reads_total{"))
+          .mapToLong(counter -> counter.getValue().longValue())
+          .sum();
+    }
+  }
 
   /**
    * The activity between two samples, summed over the nodes that answered both times.
@@ -42,13 +47,13 @@ final class ServerMetrics {
    * @param coresByRole the keys are primary_node, primary_mysql, replica_node, replica_mysql and
    *     gateway
    * @param ratesPerSecond the counters that changed
-   * @param primaryIds the nodes that were a primary both times
+   * @param primaryReadCount the reads that the nodes answered which were a primary both times
    */
   record Usage(
       int nodeCount,
       Map<String, Double> coresByRole,
       Map<String, Double> ratesPerSecond,
-      Set<String> primaryIds) {}
+      long primaryReadCount) {}
 
   private final NodeHttp http;
   private final List<ClientConfig.Node> nodes;
@@ -88,13 +93,13 @@ final class ServerMetrics {
         startSamples.stream().collect(Collectors.toMap(Sample::nodeId, sample -> sample));
     Map<String, Double> coresByRole = new TreeMap<>();
     Map<String, Double> totalRates = new TreeMap<>();
-    Set<String> primaryIds = new HashSet<>();
+    long primaryReadCount = 0;
     int nodeCount = 0;
     for (Sample end : endSamples) {
       Sample start = startsByNode.get(end.nodeId());
       Map<String, Double> rates = start == null ? Map.of() : computeRates(start, end);
       if (start != null && start.isPrimary() && end.isPrimary()) {
-        primaryIds.add(end.nodeId());
+        primaryReadCount += Math.max(0, end.countReads() - start.countReads());
       }
       if (end.nodeId().startsWith(GATEWAY_PREFIX)) {
         rates.forEach((name, rate) -> totalRates.merge(name, rate, Double::sum));
@@ -111,7 +116,7 @@ final class ServerMetrics {
       }
     }
     totalRates.values().removeIf(rate -> rate == 0);
-    return new Usage(nodeCount, coresByRole, totalRates, primaryIds);
+    return new Usage(nodeCount, coresByRole, totalRates, primaryReadCount);
   }
 
   /** Omits a counter that decreased, which means that its process restarted. */
