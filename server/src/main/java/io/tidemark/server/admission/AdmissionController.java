@@ -82,6 +82,7 @@ public final class AdmissionController implements AutoCloseable {
 
   // Confined to the timer's thread.
   private final SendRateLimit rateLimit = new SendRateLimit();
+  private final StallMeter stallMeter;
   private long windowStartNs;
   private long windowStartBytes;
   private long grantTimeNs;
@@ -94,6 +95,7 @@ public final class AdmissionController implements AutoCloseable {
     this.timer = timer;
     random = new Random(clockNs.getAsLong());
     this.registry = registry;
+    stallMeter = new StallMeter(clockNs, timer);
     windowStartNs = clockNs.getAsLong();
     grantTimeNs = windowStartNs;
     Gauge.builder("tidemark.admission.rate.limit.bytes", scheduler::getRateLimit)
@@ -151,9 +153,9 @@ public final class AdmissionController implements AutoCloseable {
         usagesByKeyName.values().stream().map(KeyUsage::createReport).toList());
   }
 
-  /** Records a round trip to a consumer, which has a replay or snapshot if {@code isReplaying}. */
-  public void recordRoundTrip(long roundTripNs, boolean isReplaying) {
-    (isReplaying ? catchUpRoundTrips : liveRoundTrips).addSample(roundTripNs);
+  /** Records a round trip to a consumer, which has a subscription that {@code isBehind}. */
+  public void recordRoundTrip(long roundTripNs, boolean isBehind) {
+    (isBehind ? catchUpRoundTrips : liveRoundTrips).addSample(roundTripNs);
   }
 
   @Override
@@ -203,13 +205,15 @@ public final class AdmissionController implements AutoCloseable {
       if (catchUpRoundTripNs != DelayTarget.NO_SAMPLE) {
         consumerRoundTripNs = Math.min(consumerRoundTripNs, catchUpRoundTripNs);
       }
+      double catchUpRate = catchUpEventBytes.sumThenReset() / seconds;
       var window =
           new SendRateLimit.Window(
               (grantTimeBytes - windowStartBytes) / seconds,
-              catchUpEventBytes.sumThenReset() / seconds,
+              catchUpRate,
               scheduler.pollWaited(),
               Math.max(DelayTarget.NO_SAMPLE, quorum.getPeerRoundTripNs()),
-              consumerRoundTripNs);
+              consumerRoundTripNs,
+              stallMeter.finishWindow(catchUpRate > 0 || scheduler.isLimited()));
       windowStartNs = grantTimeNs;
       windowStartBytes = grantTimeBytes;
       scheduler.setRateLimit(rateLimit.updateLimit(window));

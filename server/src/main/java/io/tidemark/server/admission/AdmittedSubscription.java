@@ -74,6 +74,7 @@ public final class AdmittedSubscription implements ServerSubscription {
   private boolean hasBacklog;
   private boolean isReplaying;
   private boolean isCatchUp;
+  private boolean wasLiveUnderLimit;
   private boolean isClosed;
 
   AdmittedSubscription(
@@ -96,9 +97,12 @@ public final class AdmittedSubscription implements ServerSubscription {
     usage.subscriptionCount.increment();
   }
 
-  /** Returns whether the subscriber was far behind or in a snapshot at the last poll. */
-  public boolean isReplaying() {
-    return isReplaying;
+  /**
+   * Returns whether the subscriber's round trips wait behind a backlog of its own. One that has
+   * fallen behind under a rate limit is still a consumer that the limit protects.
+   */
+  public boolean isBehind() {
+    return isReplaying || (isCatchUp && !wasLiveUnderLimit);
   }
 
   @Override
@@ -116,7 +120,8 @@ public final class AdmittedSubscription implements ServerSubscription {
     isReplaying =
         snapshot != null || source.getGatePosition() - token.position() > EventSource.MAX_LIVE_LAG;
     boolean isLimited = controller.scheduler.isLimited();
-    setCatchUp(isReplaying || isBehind(isLimited, nowNs));
+    wasLiveUnderLimit = isLimited && (wasLiveUnderLimit || !isCatchUp);
+    setCatchUp(isReplaying || hasLastingBacklog(isLimited, nowNs));
 
     QuotaLimiter quota = usage.getLimiter();
     int allowedBytes =
@@ -152,7 +157,7 @@ public final class AdmittedSubscription implements ServerSubscription {
     }
   }
 
-  private boolean isBehind(boolean isLimited, long nowNs) {
+  private boolean hasLastingBacklog(boolean isLimited, long nowNs) {
     if (!isLimited) {
       return hasBacklog && nowNs - backlogStartNs >= BACKLOG_GRACE_NS;
     }

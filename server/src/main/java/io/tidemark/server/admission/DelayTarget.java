@@ -18,6 +18,9 @@ final class DelayTarget {
   private static final double NOISE_STEP = 1.15;
   private static final double LOADED_STEP = 1.01;
 
+  /** A round trip waits for this many of the process's threads. */
+  private static final int STALLS_PER_ROUND_TRIP = 3;
+
   private final double factor;
   private final long marginNs;
   private double baselineNs = Double.NaN;
@@ -37,9 +40,10 @@ final class DelayTarget {
   /**
    * Records one window, and returns how many consecutive ones have exceeded the target.
    *
+   * @param stallNs the longest recent stall of the process, which a lower rate would not shorten
    * @param mayBeOwnDelay whether traffic that this process can limit may cause the delay
    */
-  int recordRoundTrip(long roundTripNs, boolean mayBeOwnDelay) {
+  int recordRoundTrip(long roundTripNs, long stallNs, boolean mayBeOwnDelay) {
     if (roundTripNs == NO_SAMPLE) {
       delayedWindowCount = 0;
       return 0;
@@ -47,7 +51,8 @@ final class DelayTarget {
     if (Double.isNaN(baselineNs)) {
       baselineNs = (double) Math.max(1, roundTripNs);
     }
-    boolean isDelayed = roundTripNs > factor * baselineNs + marginNs;
+    boolean isDelayed =
+        roundTripNs > factor * baselineNs + marginNs + STALLS_PER_ROUND_TRIP * stallNs;
     if (!mayBeOwnDelay) {
       baselineNs *= roundTripNs < baselineNs ? 1 / STEP : STEP;
     } else if (!isDelayed && delayedWindowCount > 0 && delayedWindowCount < MIN_QUEUE_WINDOWS) {

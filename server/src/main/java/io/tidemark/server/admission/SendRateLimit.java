@@ -8,9 +8,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  *
  * <p>While Raft's or the live consumers' round trips exceed their targets, the limit falls until
  * the queue has drained. The bottleneck was busy throughout, so the mean rate of that episode is
- * its capacity. From there the limit grows, slowly at first. A delay that stays at a quarter of the
- * rate has another cause, and suspends the limit. See journal/decisions/overload-control.md. It
- * reads no clock. Not thread-safe.
+ * its capacity. From there the limit grows, slowly at first. A delay that this process's stalls
+ * explain is no queue. One that stays at a quarter of the rate has another cause, and suspends the
+ * limit. See journal/decisions/overload-control.md. It reads no clock. Not thread-safe.
  */
 final class SendRateLimit {
   static final long WINDOW_NS = MILLISECONDS.toNanos(100);
@@ -49,13 +49,15 @@ final class SendRateLimit {
    * @param sentRate the bytes per second to all consumers
    * @param catchUpRate the bytes per second of events to those that are behind
    * @param hasWaited whether a subscription has waited for the limit
+   * @param stallNs the longest recent time in which a thread of this process could not run
    */
   record Window(
       double sentRate,
       double catchUpRate,
       boolean hasWaited,
       long peerRoundTripNs,
-      long consumerRoundTripNs) {}
+      long consumerRoundTripNs,
+      long stallNs) {}
 
   private final DelayTarget peerTarget = new DelayTarget(1.5, MILLISECONDS.toNanos(2));
   private final DelayTarget consumerTarget = new DelayTarget(1.5, MILLISECONDS.toNanos(4));
@@ -82,8 +84,9 @@ final class SendRateLimit {
 
     int delayedWindowCount =
         Math.max(
-            peerTarget.recordRoundTrip(window.peerRoundTripNs(), hasCatchUp),
-            consumerTarget.recordRoundTrip(window.consumerRoundTripNs(), hasCatchUp));
+            peerTarget.recordRoundTrip(window.peerRoundTripNs(), window.stallNs(), hasCatchUp),
+            consumerTarget.recordRoundTrip(
+                window.consumerRoundTripNs(), window.stallNs(), hasCatchUp));
     if (suspendedWindowCount > 0) {
       suspendedWindowCount--;
     } else if (hasCatchUp && delayedWindowCount >= DelayTarget.MIN_QUEUE_WINDOWS) {

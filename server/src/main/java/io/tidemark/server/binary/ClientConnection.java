@@ -371,7 +371,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
         group
             .context
             .admission()
-            .recordRoundTrip(lastRoundTripNs, session.subscriptions.hasReplay());
+            .recordRoundTrip(lastRoundTripNs, session.subscriptions.isBehind());
       }
       announceTopology();
     } else {

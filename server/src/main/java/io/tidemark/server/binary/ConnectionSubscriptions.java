@@ -170,9 +170,9 @@ final class ConnectionSubscriptions {
     return hasSubscriptions;
   }
 
-  /** Returns whether a subscription is far behind or in a snapshot. */
-  boolean hasReplay() {
-    return subscriptions.stream().anyMatch(subscription -> subscription.admitted.isReplaying());
+  /** Returns whether a subscription is behind or in a snapshot. */
+  boolean isBehind() {
+    return subscriptions.stream().anyMatch(subscription -> subscription.admitted.isBehind());
   }
 
   /** Adds cache effects to the subscription {@code id}, which is about to be opened. */

@@ -124,6 +124,41 @@ class AdmissionControllerTest {
     assertThat(result.receivedRate()).isGreaterThan(0.75 * simulation.linkRate);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsConsumersLiveOnAStallingMachineBesideOneThatIsBehind(long seed) {
+    simulation = new OverloadSimulation(seed);
+    List<Subscriber> live = simulation.addSubscribers(150, "key", 0);
+    simulation.runSeconds(5);
+    simulation.stallRandomly(30);
+    // Its credit allows little more than the rate of the log, like that of a starved consumer.
+    simulation.addSubscribers(1, "key", FAR_BEHIND).get(0).creditBytes = 2 << 10;
+
+    for (int second = 0; second < 30; second++) {
+      simulation.runSeconds(1);
+      assertThat(live).allMatch(subscriber -> subscriber.getLag() < 300);
+    }
+  }
+
+  @Test
+  void doesNotLimitConsumersThatAreAllBehindForTheirOwnDelay() {
+    List<Subscriber> subscribers = simulation.addSubscribers(150, "key", 0);
+    simulation.runSeconds(5);
+
+    // A round trip waits behind the events that its consumer has yet to handle.
+    simulation.stepAction =
+        () ->
+            subscribers.forEach(
+                subscriber ->
+                    subscriber.ownDelayNs = subscriber.subscription.isBehind() ? 100 * MS : 0);
+    subscribers.forEach(subscriber -> subscriber.creditBytes = 0);
+    simulation.runSeconds(3);
+    subscribers.forEach(subscriber -> subscriber.creditBytes = 300);
+    simulation.runSeconds(5);
+
+    assertThat(subscribers).allMatch(subscriber -> subscriber.getLag() < LIVE_LAG);
+  }
+
   @Test
   void ignoresTheDelayOfOneSlowLiveConsumer() {
     simulation.linkRate = 100 * LIVE_RATE;

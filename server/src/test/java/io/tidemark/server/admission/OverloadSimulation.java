@@ -70,6 +70,7 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
     long maxSilenceNs;
     boolean readsBack;
     long refusalCount;
+    int creditBytes = CREDIT_BYTES;
 
     /** A delay of this consumer's own, which its round trips include. */
     long ownDelayNs;
@@ -103,11 +104,11 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
 
     private void pollIfDue() {
       boolean isRound = (nowNs / MS + index) % ROUND_MS == 0;
-      if ((!isReadable && !isRound) || unreceivedBytes >= CREDIT_BYTES) {
+      if ((!isReadable && !isRound) || unreceivedBytes >= creditBytes) {
         return;
       }
       isReadable = false;
-      Delivery delivery = subscription.poll((int) (CREDIT_BYTES - unreceivedBytes));
+      Delivery delivery = subscription.poll((int) (creditBytes - unreceivedBytes));
       if (delivery == null) {
         return;
       }
@@ -141,7 +142,7 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
         lastRoundTripNs = nowNs - transfer.sendTimeNs();
         controller.recordRoundTrip(
             nowNs - transfer.sendTimeNs() + ownDelayNs + foreignDelayNs.getAsLong(),
-            subscription.isReplaying());
+            subscription.isBehind());
       }
     }
   }
@@ -161,6 +162,7 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
   private final Queue<Transfer> transfers = new ArrayDeque<>();
   private final Map<String, Principal> principalsByName = new HashMap<>();
   private long nowNs;
+  private long stallEndNs;
   private long gatePosition = 100_000_000;
   private long queuedBytes;
   private double linkCreditBytes;
@@ -204,6 +206,19 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
     return addSubscriber(keyName, StartPosition.Named.SNAPSHOT);
   }
 
+  /** Stops the server for half of the time, in stalls that round trips wait for. */
+  void stallRandomly(double meanStallMs) {
+    long[] lastStallNs = {0};
+    foreignDelayNs = () -> MS + (long) (2 * random.nextDouble() * lastStallNs[0]);
+    stepAction =
+        () -> {
+          if (nowNs > stallEndNs && random.nextDouble() < 1 / meanStallMs) {
+            lastStallNs[0] = (long) (-Math.log(1 - random.nextDouble()) * meanStallMs * MS);
+            stallEndNs = nowNs + lastStallNs[0];
+          }
+        };
+  }
+
   Result runSeconds(int seconds) {
     double[] delaysMs = new double[seconds * 1000];
     long receivedBytes = 0;
@@ -213,6 +228,9 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
       stepAction.run();
       receivedBytes += transmitBytes();
       delaysMs[step] = getQueueDelayMs();
+      if (nowNs < stallEndNs) {
+        continue;
+      }
       while (!tasks.isEmpty() && tasks.element().timeNs() <= nowNs) {
         tasks.remove().action().run();
       }
