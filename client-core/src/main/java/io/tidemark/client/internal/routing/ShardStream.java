@@ -1,6 +1,5 @@
 package io.tidemark.client.internal.routing;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidemark.protocol.ChangeEvent;
@@ -35,9 +34,6 @@ final class ShardStream {
   /** How long after the last sign of a backlog the stream counts as live. */
   private static final long BACKLOG_RETENTION_NS = SECONDS.toNanos(1);
 
-  /** After this silence of one shard among busy ones, that shard follows the second node too. */
-  private static final long MAX_SHARD_SILENCE_NS = MILLISECONDS.toNanos(50);
-
   private final int shard;
   private final StreamOptions options;
   private final StreamSink subscription;
@@ -48,6 +44,7 @@ final class ShardStream {
   private final long creditStepBytes;
   private final AtomicLong consumedBytes = new AtomicLong();
   private NodeSet nodes;
+  private StandbyPolicy.ShardPolicy standby;
   private RetryState retryState = new RetryState();
   private StartPosition resumePosition;
   private @Nullable StreamSource firstSource;
@@ -65,9 +62,6 @@ final class ShardStream {
   private long receivedBytes;
   private long nextActionNs;
   private long nextSecondSourceNs;
-  private long secondSourceEndNs;
-  private long lastTickNs;
-  private long lastTickPosition;
 
   /** Whether {@link #handleBatch} is running, which ends by granting credit. */
   private volatile boolean isDelivering;
@@ -86,6 +80,7 @@ final class ShardStream {
     this.options = options;
     this.subscription = subscription;
     this.nodes = nodes;
+    standby = nodes.getStandbyPolicy().createShardPolicy();
     this.clock = clock;
     this.eventLoop = eventLoop;
     this.splitter = splitter;
@@ -129,6 +124,7 @@ final class ShardStream {
   void moveTo(NodeSet newNodes) {
     cancelSubscriptions();
     nodes = newNodes;
+    standby = nodes.getStandbyPolicy().createShardPolicy();
     needsNodes = false;
     isRefused = false;
     retryState = new RetryState();
@@ -315,7 +311,6 @@ final class ShardStream {
 
   /** Reports a lag of the first source, and returns whether the second should be open. */
   private boolean checkSecondSourceNeed() {
-    StandbyPolicy policy = nodes.getStandbyPolicy();
     StreamSource first = firstSource;
     long nowNs = clock.getTimeNs();
     if (first == null || !isConfirmed) {
@@ -326,18 +321,10 @@ final class ShardStream {
       nextSecondSourceNs = Math.max(nextSecondSourceNs, nowNs + BACKLOG_RETENTION_NS);
       return false;
     }
-    if (nowNs != lastTickNs) {
-      long position = secondSource == null ? 0 : secondSource.getPosition();
-      if (first.getPosition() < (policy.isPaused() ? position : lastTickPosition)) {
-        policy.recordLag();
-      }
-      lastTickNs = nowNs;
-      lastTickPosition = position;
-    }
-    if (first.isSilentFor(MAX_SHARD_SILENCE_NS)) {
-      secondSourceEndNs = nowNs + StandbyPolicy.HOLD_NS;
-    }
-    return policy.needsSecondStream() || nowNs < secondSourceEndNs;
+    return standby.updateNeed(
+        first.getPosition(),
+        secondSource == null ? 0 : secondSource.getPosition(),
+        first.isSilentFor(StandbyPolicy.MAX_SHARD_SILENCE_NS));
   }
 
   private void checkTimeouts(StreamSource source, long nowNs) {

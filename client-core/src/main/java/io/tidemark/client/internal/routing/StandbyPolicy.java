@@ -22,7 +22,43 @@ final class StandbyPolicy {
   private static final long SILENCE_STEP_NS = MILLISECONDS.toNanos(10);
 
   /** How long the second node keeps sending after it was clearly earlier, because pauses recur. */
-  static final long HOLD_NS = MILLISECONDS.toNanos(500);
+  static final long HOLD_NS = MILLISECONDS.toNanos(200);
+
+  /** After this silence of one shard among busy ones, that shard follows the second node too. */
+  static final long MAX_SHARD_SILENCE_NS = MILLISECONDS.toNanos(50);
+
+  /**
+   * The decision for one shard's stream. Gateways follow a shard at different replicas, so among
+   * many shards one nearly always lags, which says nothing about the others.
+   */
+  final class ShardPolicy {
+    private long shardHoldEndNs;
+    private long lastTickNs;
+    private long lastTickPosition;
+
+    /**
+     * Returns whether the shard should follow the second node.
+     *
+     * @param secondPosition the second node's last position, or 0 if it sends nothing
+     * @param isSilent whether the first has sent nothing for {@link #MAX_SHARD_SILENCE_NS}
+     */
+    boolean updateNeed(long firstPosition, long secondPosition, boolean isSilent) {
+      long nowNs = clock.getTimeNs();
+      boolean isLagging = false;
+      if (nowNs != lastTickNs) {
+        isLagging = firstPosition < (isPaused ? secondPosition : lastTickPosition);
+        lastTickNs = nowNs;
+        lastTickPosition = secondPosition;
+      }
+      if (isLagging && isPaused) {
+        recordLag();
+      }
+      if (isLagging || isSilent) {
+        shardHoldEndNs = nowNs + HOLD_NS;
+      }
+      return needsSecondStream() || nowNs < shardHoldEndNs;
+    }
+  }
 
   private final TickClock clock;
   private final long[] lastBatchTimesNs = new long[NodeSelector.MAX_NODE_COUNT];
@@ -39,13 +75,17 @@ final class StandbyPolicy {
     this.clock = clock;
   }
 
+  ShardPolicy createShardPolicy() {
+    return new ShardPolicy();
+  }
+
   /** Records a batch from {@code node}, of whose events the stream lacked {@code newEventCount}. */
   void recordBatch(int node, int newEventCount) {
     lastBatchTimesNs[node] = clock.getTimeNs();
     windowEventCount += newEventCount;
   }
 
-  /** Records that the second node is clearly ahead of the active one. */
+  /** Records that the second node has sent events while the active one was paused. */
   void recordLag() {
     holdEndNs = clock.getTimeNs() + HOLD_NS;
     silenceNs = MIN_SILENCE_NS;
@@ -71,11 +111,6 @@ final class StandbyPolicy {
   /** Returns whether the second node is a standby, which sends events only when needed. */
   boolean isBusy() {
     return isBusy;
-  }
-
-  /** Returns whether the active node has stopped sending a busy client's events. */
-  boolean isPaused() {
-    return isPaused;
   }
 
   boolean needsSecondStream() {

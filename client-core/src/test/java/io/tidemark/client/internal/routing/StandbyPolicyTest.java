@@ -40,6 +40,34 @@ class StandbyPolicyTest {
   }
 
   @Test
+  void lagOfOneShardKeepsOnlyItsOwnSecondStream() {
+    StandbyPolicy.ShardPolicy lagging = policy.createShardPolicy();
+    StandbyPolicy.ShardPolicy current = policy.createShardPolicy();
+    runTicks(200, ACTIVE);
+    assertThat(lagging.updateNeed(0, 0, /* isSilent= */ true)).isTrue();
+
+    for (long position = 100; position < 10_000; position += 100) {
+      runTicks(1, ACTIVE, SECOND);
+      assertThat(lagging.updateNeed(position / 4, position, false)).isTrue();
+      assertThat(current.updateNeed(position, 0, false)).isFalse();
+    }
+
+    runTicks((int) (StandbyPolicy.HOLD_NS / TICK_NS), ACTIVE, SECOND);
+    assertThat(lagging.updateNeed(20_000, 20_000, false)).isFalse();
+  }
+
+  @Test
+  void pauseThatOneShardConfirmsKeepsAllSecondStreams() {
+    runTicks(200, ACTIVE);
+    runTicks(3, SECOND);
+    policy.createShardPolicy().updateNeed(100, 130, false);
+
+    runTicks(5, ACTIVE, SECOND);
+
+    assertThat(policy.createShardPolicy().updateNeed(200, 200, false)).isTrue();
+  }
+
+  @Test
   void pauseOfTheClientActivatesNothing() {
     runTicks(200, ACTIVE);
     systemTimeNs += 20 * TICK_NS;
