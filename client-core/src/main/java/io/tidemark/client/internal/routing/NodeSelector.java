@@ -47,6 +47,8 @@ public final class NodeSelector {
   private int primaryNode = NO_NODE;
   private boolean usesSecondNode;
   private boolean isExhausted;
+  private boolean startsInLowerTier;
+  private boolean hasStarted;
 
   NodeSelector(Random random) {
     List<Integer> order = new ArrayList<>(IntStream.range(0, MAX_NODE_COUNT).boxed().toList());
@@ -144,6 +146,11 @@ public final class NodeSelector {
     lowerTierMask = setBit(lowerTierMask, node, isInLowerTier);
   }
 
+  /** Sets whether the first active node is of the lower tier. It has no effect after that. */
+  void setStartsInLowerTier(boolean value) {
+    startsInLowerTier = value && !hasStarted;
+  }
+
   /** Puts {@code node} before the equal nodes. It does not move the client. */
   void preferNode(int node) {
     for (int index = 1; index < preferenceOrder.length; index++) {
@@ -239,13 +246,16 @@ public final class NodeSelector {
   private void updateNodes() {
     int healthyMask = getHealthyReplicaMask();
     if (!hasNode(healthyMask, activeNode)) {
-      int node = findPreferred(healthyMask | firstConnectMask);
+      int candidateMask = healthyMask | firstConnectMask;
+      int node = findPreferred(narrowMask(candidateMask, startsInLowerTier ? lowerTierMask : -1));
       if (node != NO_NODE) {
         activeNode = hasNode(healthyMask, node) ? node : NO_NODE;
       } else if (!hasNode(replicaMask, activeNode)) {
         activeNode = selectFallback(0, -1);
       }
     }
+    hasStarted |= activeNode != NO_NODE;
+    startsInLowerTier &= !hasStarted;
     updateSecondNode();
   }
 

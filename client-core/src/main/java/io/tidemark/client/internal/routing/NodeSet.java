@@ -72,6 +72,7 @@ final class NodeSet {
   void setServers(List<Server> servers, @Nullable String clientZone) {
     int removedMask = pool.setServers(servers, clientZone);
     health.setLocalCapacityFraction(pool.computeLocalCapacityFraction());
+    selector.setStartsInLowerTier(pool.drawRemoteStart());
     int addedMask = pool.assignSpares(clock.getTimeNs());
     NodeLink[] previousLinks = links.clone();
     linkMask = (linkMask & ~removedMask) | addedMask;

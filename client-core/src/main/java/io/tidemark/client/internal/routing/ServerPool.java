@@ -121,6 +121,14 @@ final class ServerPool {
     return (double) localCount / Math.max(1, maxZoneSize);
   }
 
+  /**
+   * Draws whether a new client starts in another zone, so that the gateways of a pool with less
+   * than half of the largest one's size get at most twice their share.
+   */
+  boolean drawRemoteStart() {
+    return random.nextDouble() >= 2 * computeLocalCapacityFraction();
+  }
+
   /** Returns the number of servers in the client's zone, or in the largest if it has none. */
   long countPreferredServers() {
     return localCount > 0 ? localCount : maxZoneSize;

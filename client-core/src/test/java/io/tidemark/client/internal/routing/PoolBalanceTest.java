@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the production choice of gateways for the 100 consumers of zone a in simulated time. Each of
@@ -56,6 +55,7 @@ class PoolBalanceTest {
       int removedMask = pool.setServers(gateways, "a");
       listNodes(removedMask).forEach(node -> setState(node, NodeState.UNUSABLE));
       health.setLocalCapacityFraction(pool.computeLocalCapacityFraction());
+      selector.setStartsInLowerTier(pool.drawRemoteStart());
       int addedMask = pool.assignSpares(nowNs);
       listNodes(addedMask).forEach(node -> setState(node, NodeState.FIRST_CONNECT));
       listNodes(addedMask).forEach(this::applyZone);
@@ -177,9 +177,6 @@ class PoolBalanceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "new consumers start in their zone, however few gateways it has",
-      withExceptions = AssertionError.class)
   void newConsumersDoNotOverloadAnIncompletePool() {
     isBusy = true;
     startFleet(1, 1);
