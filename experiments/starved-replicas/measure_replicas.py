@@ -24,6 +24,7 @@ from subprocess import PIPE
 from typing import Any
 
 NODE_IDS = ("s0-a", "s0-b", "s0-c")
+RESTART_DELAY_S = 15
 Sample = dict[str, float]
 
 
@@ -78,35 +79,7 @@ def print_samples(samples: list[Sample]) -> None:
         print_rates(f"{name} %", name, 0.01)
 
 
-def measure(options: argparse.Namespace, directory: Path, nodes: list[int]) -> None:
-    launcher = options.checkout.resolve() / "bin/tidemark"
-    # Nodes on a loopback address would use neither TLS nor compression.
-    (directory / "hosts").write_text(" ".join([socket.gethostname()] * 3))
-    command: list[str | Path] = [launcher, "cluster", "init", "--hosts", directory / "hosts"]
-    command += ["--output-dir", directory / "cluster", "--node-data-dir", directory / "data"]
-    command += ["--mysql-port", str(options.port), "--http-port", str(options.port + 1)]
-    subprocess.run(command, check=True, capture_output=True)
-    os.environ["TIDEMARK_CLIENT_CONFIG"] = str(directory / "cluster/client.json")
-    config = json.loads((directory / "cluster/client.json").read_text())
-    os.environ["TIDEMARK_NODE_JAVA_OPTS"] = "-XX:ActiveProcessorCount=4 -Xms1300m -Xmx4g"
-    for index, node_id in enumerate(NODE_IDS):
-        core_count = options.replica_cores if index else 4
-        command = ["taskset", "-c", f"{4 * index}-{4 * index + core_count - 1}", launcher, "node"]
-        command += ["--config", directory / "cluster/cluster.yaml", "--node-id", node_id]
-        with open(directory / f"{node_id}.log", "w") as log:
-            nodes.append(subprocess.Popen(command, stdout=log, stderr=log).pid)
-    os.sched_setaffinity(0, os.sched_getaffinity(0) - set(range(12)))
-    for _ in range(60):
-        status = subprocess.run([launcher, "status", "--json"], capture_output=True, text=True)
-        if status.stdout.count('"replica"') == 2 and not status.returncode:
-            break
-    subprocess.run([launcher, "switchover", "--shard", "0", "--to", "s0-a"], capture_output=True)
-    command = [launcher, "bench", "--client-config", directory / "cluster/client.json", "--json"]
-    command += "--workload single-row --key-skew 0.6 --orders 20000 --warmup 1s".split()
-    command += ["--consumers", str(options.consumers), "--duration", f"{options.duration}s"]
-    bench = subprocess.Popen(command, stdout=PIPE, stderr=PIPE, text=True)
-    assert bench.stderr is not None
-    next(line for line in bench.stderr if "Starting the load" in line)
+def starve_replicas(options: argparse.Namespace, config: dict[str, Any], nodes: list[int]) -> None:
     done = threading.Event()
     for pid in nodes[1:]:
         threading.Thread(target=pause_randomly, args=(pid, options.pause_share, done)).start()
@@ -118,6 +91,59 @@ def measure(options: argparse.Namespace, directory: Path, nodes: list[int]) -> N
     finally:
         done.set()
     print_samples(samples)
+
+
+def measure(options: argparse.Namespace, directory: Path, nodes: list[int]) -> None:
+    launcher = options.checkout.resolve() / "bin/tidemark"
+    # Nodes on a loopback address would use neither TLS nor compression.
+    (directory / "hosts").write_text(" ".join([socket.gethostname()] * 3))
+    command: list[str | Path] = [launcher, "cluster", "init", "--hosts", directory / "hosts"]
+    command += ["--output-dir", directory / "cluster", "--node-data-dir", directory / "data"]
+    command += ["--mysql-port", str(options.port), "--http-port", str(options.port + 1)]
+    subprocess.run(command, check=True, capture_output=True)
+    os.environ["TIDEMARK_CLIENT_CONFIG"] = str(directory / "cluster/client.json")
+    config = json.loads((directory / "cluster/client.json").read_text())
+    os.environ["TIDEMARK_NODE_JAVA_OPTS"] = "-XX:ActiveProcessorCount=4 -Xms1300m -Xmx4g"
+
+    def start_node(index: int) -> int:
+        node_id = NODE_IDS[index]
+        core_count = options.replica_cores if index else 4
+        command: list[str | Path]
+        command = ["taskset", "-c", f"{4 * index}-{4 * index + core_count - 1}", launcher, "node"]
+        command += ["--config", directory / "cluster/cluster.yaml", "--node-id", node_id]
+        with open(directory / f"{node_id}.log", "w") as log:
+            return subprocess.Popen(command, stdout=log, stderr=log).pid
+
+    def wait_for_replicas() -> None:
+        for _ in range(60):
+            status = subprocess.run([launcher, "status", "--json"], capture_output=True, text=True)
+            if status.stdout.count('"replica"') == 2 and not status.returncode:
+                return
+
+    def restart_replicas() -> None:
+        start_time = time.monotonic()
+        time.sleep(RESTART_DELAY_S)
+        for index in (2, 1):
+            print(f"SIGTERM to {NODE_IDS[index]} in second {time.monotonic() - start_time:.0f}")
+            os.kill(nodes[index], signal.SIGTERM)
+            os.waitpid(nodes[index], 0)
+            nodes[index] = start_node(index)
+            wait_for_replicas()
+
+    nodes.extend(map(start_node, range(len(NODE_IDS))))
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - set(range(12)))
+    wait_for_replicas()
+    subprocess.run([launcher, "switchover", "--shard", "0", "--to", "s0-a"], capture_output=True)
+    command = [launcher, "bench", "--client-config", directory / "cluster/client.json", "--json"]
+    command += "--workload single-row --key-skew 0.6 --orders 20000 --warmup 1s".split()
+    command += ["--consumers", str(options.consumers), "--duration", f"{options.duration}s"]
+    bench = subprocess.Popen(command, stdout=PIPE, stderr=PIPE, text=True)
+    assert bench.stderr is not None
+    next(line for line in bench.stderr if "Starting the load" in line)
+    if options.restart:
+        restart_replicas()
+    else:
+        starve_replicas(options, config, nodes)
     report = json.loads(bench.communicate()[0])
     for phase in ("read_back", "commit"):
         seconds = report["details"].get(f"{phase}_ms_by_second", [])[options.step - 1::options.step]
@@ -129,6 +155,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("checkout", type=Path, help="the built checkout whose programs run")
     parser.add_argument("--pause-share", type=float, default=0.2, help="of each replica's time")
+    parser.add_argument("--restart", action="store_true", help="both replicas, without pauses")
     defaults = {"replica-cores": 2, "consumers": 300, "duration": 36, "step": 3, "port": 7300}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)

@@ -13,10 +13,13 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.client.internal.transport.NettyTransport;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.limit.DescriptorLimit;
+import io.tidemark.server.watermark.ServingState;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -24,9 +27,14 @@ import java.util.concurrent.TimeUnit;
 public final class BinaryServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
 
+  // The other replica may have just started, and then needs seconds to compile its code.
+  private static final long DRAIN_MS_PER_CLIENT = 80;
+  private static final long MAX_DRAIN_MS = 12_000;
+
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, ConnectionGroup> groups = new HashMap<>();
   private final ListenerResources resources;
+  private final ServingState servingState;
   private final Channel serverChannel;
 
   private BinaryServer(
@@ -36,6 +44,7 @@ public final class BinaryServer implements AutoCloseable {
       MeterRegistry registry)
       throws IOException {
     eventLoops = NettyTransport.createEventLoopGroup(settings.threadCount(), "tidemark-binary");
+    servingState = context.servingState();
     resources = new ListenerResources(settings, context.memory(), registry);
     for (EventExecutor eventLoop : eventLoops) {
       groups.put(eventLoop, new ConnectionGroup(context, settings, resources, eventLoop));
@@ -71,6 +80,27 @@ public final class BinaryServer implements AutoCloseable {
   /** Returns the number of connections that have a subscription or have declared to be in use. */
   public int countClients() {
     return resources.load.measureLoad().clientCount();
+  }
+
+  /**
+   * Moves a replica's clients to other servers one by one, slowly at first, while it still answers
+   * them. Returns after at most {@link #MAX_DRAIN_MS}, and at once in another role.
+   */
+  public void drainClients() throws InterruptedException {
+    resources.isDraining = true;
+    Map<Boolean, List<ServerLoad.Client>> clientsByUse = resources.load.partitionClientsByUse();
+    requireNonNull(clientsByUse.get(false)).forEach(ServerLoad.Client::requestMove);
+    List<ServerLoad.Client> clients = requireNonNull(clientsByUse.get(true));
+    long durationMs = Math.min(MAX_DRAIN_MS, DRAIN_MS_PER_CLIENT * clients.size());
+    long elapsedMs = 0;
+    for (int index = 0;
+        index < clients.size() && servingState.getRole() == NodeRole.REPLICA;
+        index++) {
+      clients.get(index).requestMove();
+      long nextMs = (long) (durationMs * Math.sqrt((index + 1.0) / clients.size()));
+      Thread.sleep(nextMs - elapsedMs);
+      elapsedMs = nextMs;
+    }
   }
 
   public int getPort() {

@@ -67,6 +67,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
   private boolean isAwaitingProbe;
   private boolean hasUnflushedOutput;
   private boolean isPaused;
+  private boolean isMoveRequested;
   private boolean isClosed;
   private long progressBytes;
   private long progressTimeNs = openTimeNs;
@@ -246,8 +247,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
 
   void announceRole() {
     if (session != null) {
-      sendMessage(new Message.Pong(group.context.servingState().getRole()));
+      sendMessage(new Message.Pong(getAnnouncedRole()));
     }
+  }
+
+  /** Tells the client that this replica does not serve. Its requests are still answered. */
+  void requestMove() {
+    isMoveRequested = true;
+    announceRole();
+  }
+
+  private NodeRole getAnnouncedRole() {
+    NodeRole role = group.context.servingState().getRole();
+    return isMoveRequested && role == NodeRole.REPLICA ? NodeRole.RECOVERING : role;
   }
 
   /** Sends the topology's version if the client follows it and has not received that version. */
@@ -401,8 +413,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Eve
       probe = group.scheduler.createProbe();
       announceCapabilities(probe);
     }
-    NodeRole role = context.servingState().getRole();
-    sendMessage(new Message.Welcome(Frames.PROTOCOL_VERSION, context.serverId(), role));
+    isMoveRequested = resources.isDraining;
+    sendMessage(
+        new Message.Welcome(Frames.PROTOCOL_VERSION, context.serverId(), getAnnouncedRole()));
   }
 
   /** A client answers each announcement with its own, so a repeated one measures a round trip. */

@@ -82,6 +82,11 @@ final class ConnectionProbes implements ServerLoad.Client {
     return report != null && nowNs - report.timeNs() < REPORT_LIFETIME_NS ? report.content() : null;
   }
 
+  @Override
+  public void requestMove() {
+    group.executeTask(connection::requestMove);
+  }
+
   private void finishProbe(@Nullable WaitingProbe probe) {
     if (probe != null && probe == waitingProbe) {
       waitingProbe = null;

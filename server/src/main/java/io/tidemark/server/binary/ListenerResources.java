@@ -23,6 +23,9 @@ final class ListenerResources {
   final Counter sentEvents;
   final Counter unchangedRows;
 
+  /** Whether the process is about to stop, so that new connections should use other servers. */
+  volatile boolean isDraining;
+
   ListenerResources(ListenerSettings settings, MemoryBudget memory, MeterRegistry registry) {
     compressor =
         new BlockCompressor(

@@ -7,9 +7,11 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the load that a listener reports to its clients, on demand. Thread-safe. */
@@ -23,6 +25,9 @@ final class ServerLoad {
     boolean hasSubscriptions();
 
     Message.@Nullable ClientReport findRecentReport(long nowNs);
+
+    /** Makes the client use other servers, while this one still answers. */
+    void requestMove();
   }
 
   private record Summary(
@@ -45,6 +50,14 @@ final class ServerLoad {
 
   void removeClient(Client client) {
     clients.remove(client);
+  }
+
+  /** Returns the connections by whether they are in use. */
+  Map<Boolean, List<Client>> partitionClientsByUse() {
+    long nowNs = System.nanoTime();
+    return clients.stream()
+        .collect(
+            Collectors.partitioningBy(client -> isInUse(client, client.findRecentReport(nowNs))));
   }
 
   /** Returns the listener's clients, and the utilization of the calling I/O thread. */
@@ -70,7 +83,7 @@ final class ServerLoad {
     List<Integer> delaysUs = new ArrayList<>();
     for (Client client : clients) {
       Message.ClientReport report = client.findRecentReport(nowNs);
-      boolean isInUse = client.hasSubscriptions() || (report != null && report.isInUse());
+      boolean isInUse = isInUse(client, report);
       clientCount += isInUse ? 1 : 0;
       connectionCount += isInUse || report != null ? 1 : 0;
       if (report != null) {
@@ -89,6 +102,10 @@ final class ServerLoad {
             100 * slowVerdictCount / Math.max(1, connectionCount),
             delaysUs.isEmpty() ? 0 : delaysUs.get((delaysUs.size() - 1) / 2));
     return summary;
+  }
+
+  private static boolean isInUse(Client client, Message.@Nullable ClientReport report) {
+    return client.hasSubscriptions() || (report != null && report.isInUse());
   }
 
   private static int measureBusyPercent(long nowNs) {

@@ -193,8 +193,9 @@ public final class Node implements AutoCloseable {
         new LocalNodeControl(
             admin, consensus, mysql, roles, repairs, flow, watermarks, servingState);
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
-    startListeners(membership, mysql.getEndpoint(), control, repairs);
+    BinaryServer listener = startListeners(membership, mysql.getEndpoint(), control, repairs);
     addComponent(roles).start();
+    components.push(listener::drainClients);
     monitor.start(consensus, watermarks);
   }
 
@@ -238,7 +239,7 @@ public final class Node implements AutoCloseable {
     return new Membership(consensus, consensus::addTo);
   }
 
-  private void startListeners(
+  private BinaryServer startListeners(
       Membership membership, MysqlEndpoint mysql, LocalNodeControl control, RepairService repairs)
       throws IOException {
     NodeSpec self = config.self();
@@ -288,7 +289,8 @@ public final class Node implements AutoCloseable {
             self.usesClientTls() ? tls::newListenerHandler : null,
             admin::getClientTopology);
     InetSocketAddress address = new InetSocketAddress(self.bindHost(), self.ports().binary());
-    addComponent(BinaryServer.start(address, listenerContext, settings.binary(), registry));
+    BinaryServer listener =
+        addComponent(BinaryServer.start(address, listenerContext, settings.binary(), registry));
 
     HttpBackend backend =
         new HttpBackend(
@@ -309,6 +311,7 @@ public final class Node implements AutoCloseable {
     membership.routes().accept(httpServer.getRouter());
     httpServer.start(
         new HostPort(self.bindHost(), self.ports().http()), self.usesClientTls() ? tls : null);
+    return listener;
   }
 
   private EventPipeline createEventPipeline(CommittedLog log, MysqlEndpoint mysql) {

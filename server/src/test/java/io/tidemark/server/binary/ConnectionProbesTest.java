@@ -1,9 +1,11 @@
 package io.tidemark.server.binary;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.internal.routing.LoadLimit;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.delivery.ServerSubscription;
@@ -11,6 +13,7 @@ import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.read.TestShard;
 import io.tidemark.server.watermark.Watermark;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,13 +26,14 @@ class ConnectionProbesTest implements EventSource {
 
   private final Watermark gate = new Watermark(10);
   private final AtomicInteger listenerCount = new AtomicInteger();
+  private final TestShard shard =
+      new TestShard(TestShard.createSettings(8 << 20, 100_000, 100), TestShard.POLICY);
   private volatile boolean advancesOnWait;
   private BinaryServer server;
   private RawClient client;
 
   @BeforeEach
   void startServer() throws IOException {
-    var shard = new TestShard(TestShard.createSettings(8 << 20, 100_000, 100), TestShard.POLICY);
     server = BinaryServerTest.startListener(shard, ListenerSettings.DEFAULTS, this);
     client = connectClient();
   }
@@ -65,6 +69,40 @@ class ConnectionProbesTest implements EventSource {
       assertThat(listenerCount).hasValueLessThan(2);
     }
     assertThat(listenerCount).hasValue(0);
+  }
+
+  @Test
+  void drainMovesStandbysAndNewClientsAtOnceAndAnswersAllOfThem() throws Exception {
+    var stopping = new Message.Pong(NodeRole.RECOVERING);
+    try (RawClient first = connectClient();
+        RawClient second = connectClient();
+        RawClient late = new RawClient(server.getPort())) {
+      sendProbe(first, 0, new Message.ClientReport(true, false, 0));
+      sendProbe(second, 0, new Message.ClientReport(true, false, 0));
+
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(server::drainClients).isInstanceOf(InterruptedException.class);
+
+      assertThat(client.receiveResponse().body()).isEqualTo(stopping);
+      assertThat(late.authenticate("key").body())
+          .hasFieldOrPropertyWithValue("role", NodeRole.RECOVERING);
+      first.addMessage(new Message.Ping());
+      second.addMessage(new Message.Ping());
+      assertThat(sendProbe(client, 0, STANDBY).position()).isEqualTo(10);
+      assertThat(List.of(first.receiveResponse().body(), second.receiveResponse().body()))
+          .contains(new Message.Pong(NodeRole.REPLICA));
+    }
+  }
+
+  @Test
+  void drainMovesAllClientsUnlessTheNodeBecomesThePrimary() throws Exception {
+    sendProbe(client, 0, new Message.ClientReport(true, false, 0));
+
+    server.drainClients();
+    assertThat(client.receiveResponse().body()).isEqualTo(new Message.Pong(NodeRole.RECOVERING));
+
+    shard.servingState.update(NodeRole.PRIMARY, true);
+    assertThat(client.receiveResponse().body()).isEqualTo(new Message.Pong(NodeRole.PRIMARY));
   }
 
   @Test
