@@ -9,6 +9,7 @@ import io.tidemark.cli.bench.BenchWorkerCommand;
 import io.tidemark.cli.bench.DemoCommand;
 import io.tidemark.cli.bench.VerifyCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
+import io.tidemark.cli.config.ConfigCommand;
 import io.tidemark.cli.consumer.ClasspathCommand;
 import io.tidemark.cli.consumer.GroupsCommand;
 import io.tidemark.cli.consumer.ReadCommand;
@@ -97,6 +98,7 @@ public final class Main {
           CertificatesCommand.class,
           PasswordsCommand.class,
           UpdateTimeZonesCommand.class,
+          ConfigCommand.class,
           CheckConfigCommand.class,
           HaproxyConfigCommand.class,
           PrometheusConfigCommand.class,

@@ -313,7 +313,9 @@ public final class LocalCluster implements AutoCloseable {
         null,
         null,
         status.zone(),
-        status.isVoter());
+        status.isVoter(),
+        status.version(),
+        status.mysqlVersion());
   }
 
   /** Returns the process of the node's MySQL server. A primary also has watchdog processes. */

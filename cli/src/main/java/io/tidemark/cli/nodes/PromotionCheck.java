@@ -1,5 +1,6 @@
 package io.tidemark.cli.nodes;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.support.CommandException;
@@ -16,6 +17,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Decides whether a shard may continue from an observer. Not thread-safe. */
 final class PromotionCheck {
@@ -48,6 +51,7 @@ final class PromotionCheck {
         timeout,
         () -> fetchReports().stream().noneMatch(report -> report.dataState() == DataState.UNKNOWN));
     checkNoVoterReports();
+    checkOtherShards();
     PromotionReport observer =
         reports.stream()
             .filter(report -> report.nodeId().equals(observerId))
@@ -102,6 +106,28 @@ final class PromotionCheck {
       }
     }
     return reports;
+  }
+
+  /**
+   * A voter that is cut off from this command and the observers can still take the writes of its
+   * zone, so one node of another shard in each zone tries to reach it too.
+   */
+  private void checkOtherShards() throws IOException, InterruptedException {
+    Map<String, String> witnessIdsByZone = new TreeMap<>();
+    client.fetchStatuses().stream()
+        .filter(node -> node.shard() != shard && node.role() != NodeRole.DOWN)
+        .forEach(node -> witnessIdsByZone.putIfAbsent(String.valueOf(node.zone()), node.id()));
+    for (String witnessId : witnessIdsByZone.values()) {
+      for (JsonNode node :
+          client.sendAdminRequest(witnessId, "/v1/console/cluster", null).path("nodes")) {
+        NodeStatus status = Json.MAPPER.treeToValue(node.path("status"), NodeStatus.class);
+        if (status.shard() == shard && status.isVoter() && status.role() != NodeRole.DOWN) {
+          throw createError(
+              "node %s reaches the voter %s, although this command does not",
+              witnessId, status.id());
+        }
+      }
+    }
   }
 
   private boolean hasLocalProcess(String nodeId) throws IOException {

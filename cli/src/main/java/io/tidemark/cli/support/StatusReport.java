@@ -80,6 +80,8 @@ public final class StatusReport {
             "VISIBLE",
             "MYSQL",
             "HTTP",
+            "VERSION",
+            "MYSQL_VERSION",
             "DETAIL");
     for (NodeStatus status : statuses) {
       table.addRow(
@@ -91,6 +93,8 @@ public final class StatusReport {
           status.visiblePosition(),
           status.mysqlAddress(),
           status.httpUrl(),
+          status.version(),
+          status.mysqlVersion(),
           status.detail());
     }
     return table.toString();

@@ -81,7 +81,9 @@ final class MockOverviewServer implements AutoCloseable {
                 ? new ComparisonStatus("2027-01-02T03:04:05Z", List.of())
                 : null,
             null,
-            /* isVoter= */ true);
+            /* isVoter= */ true,
+            "0.1.0",
+            "9.3.0");
     var metrics =
         Map.of(
             "uptime_ms",

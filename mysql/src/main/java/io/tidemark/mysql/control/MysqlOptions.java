@@ -186,7 +186,8 @@ public final class MysqlOptions {
     return text.toString();
   }
 
-  private static String normalizeName(String name) {
+  /** Returns the spelling of {@code name} with lower-case letters and underscores. */
+  public static String normalizeName(String name) {
     return name.toLowerCase(Locale.ROOT).replace('-', '_');
   }
 }

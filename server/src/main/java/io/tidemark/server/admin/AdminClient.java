@@ -289,7 +289,9 @@ public final class AdminClient {
         null,
         null,
         node.zone(),
-        !node.isObserver());
+        !node.isObserver(),
+        null,
+        null);
   }
 
   /** Returns the nodes of all shards. */

@@ -111,6 +111,9 @@ final class ConfigReloader implements AutoCloseable {
   /** Accepts and dials the nodes of {@code view} from now on. */
   synchronized void applyView(TopologyCache.View view) {
     NodeConfig newConfig = config.withCluster(view.cluster());
+    if (view.document() != null) {
+      newConfig = newConfig.withOverrides(view.document().topology().overrides());
+    }
     for (NodeSpec peer : newConfig.getPeers()) {
       if (!TopologyNode.of(peer).equals(TopologyNode.of(config.cluster().getNode(peer.id())))) {
         LOGGER.info(

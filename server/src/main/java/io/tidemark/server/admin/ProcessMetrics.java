@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.config.BuildVersion;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,10 @@ public final class ProcessMetrics {
             ProcessMetrics.class,
             unused -> readCpuSeconds(ProcessHandle.current().pid()))
         .baseUnit("seconds")
+        .register(registry);
+    Gauge.builder("tidemark.node.version", () -> 1)
+        .description("1, with the Tidemark version as a label")
+        .tag("version", BuildVersion.getVersion())
         .register(registry);
     new JvmMemoryMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);

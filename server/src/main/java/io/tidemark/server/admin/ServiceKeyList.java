@@ -1,6 +1,7 @@
 package io.tidemark.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.mysql.control.AccountRole;
 import io.tidemark.mysql.control.ServiceAccount;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.KeyQuota;
@@ -102,6 +103,17 @@ public record ServiceKeyList(
             .filter(quota -> !listRevokedHashes().contains(quota.keyId()))
             .filter(quota -> KeyQuota.PRECEDENCE.compare(quota, findQuota(quota.keyId())) > 0)
             .limit(MAX_CHANGE_ACCOUNT_COUNT)
+            .toList());
+  }
+
+  /** Returns this list without what commit e2265c8d would drop, or fail to read. */
+  ServiceKeyList toLogFormat2() {
+    return new ServiceKeyList(
+        keys,
+        revokedHashes,
+        accounts.stream()
+            .filter(
+                account -> Set.of(AccountRole.READER, AccountRole.WRITER).contains(account.role()))
             .toList());
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.mysql.control.ServiceAccount;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
 import java.io.IOException;
@@ -110,6 +111,10 @@ public final class ServiceKeySynchronizer implements AutoCloseable {
     ServiceKeyList remoteList = fetchKeys(keyClient, shard);
     if (remoteList == null) {
       return true;
+    }
+    if (!consensus.isEnabled(NodeCapability.LOG_FORMAT_3)) {
+      // The rotation polls this shard again after the upgrade.
+      remoteList = remoteList.toLogFormat2();
     }
     try {
       commitChanges(shard, remoteList);

@@ -67,7 +67,10 @@ record TopologyRoutes(TopologyCache cache, TopologyAgent agent) {
     // A MySQL option can name tables that the key may not read.
     boolean showsSettings = request.getPrincipal().canReadAllTables();
     var response =
-        ApiResponse.ofJson(showsSettings ? topology : topology.withSettings(Map.of(), Map.of()));
+        ApiResponse.ofJson(
+            showsSettings
+                ? topology
+                : topology.withSettings(Map.of(), Map.of()).withOverrides(List.of()));
     String entityTag = '"' + ApiKeys.hashKey(new String(response.body(), UTF_8)) + '"';
     if (entityTag.equals(request.getHeader(HttpHeaderNames.IF_NONE_MATCH))) {
       response = ApiResponse.of(response.contentType(), new byte[0]).withStatus(304);

@@ -1,12 +1,21 @@
 package io.tidemark.server.config;
 
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** One node's view of the cluster configuration, with the cluster's secrets. Immutable. */
-public record NodeConfig(Path file, ClusterConfig cluster, NodeSpec self, Credentials credentials) {
+public record NodeConfig(
+    Path file,
+    ClusterConfig cluster,
+    NodeSpec self,
+    Credentials credentials,
+    ShardOverrides overrides) {
+  /** Creates a configuration without overrides. */
+  public NodeConfig(Path file, ClusterConfig cluster, NodeSpec self, Credentials credentials) {
+    this(file, cluster, self, credentials, ShardOverrides.NONE);
+  }
+
   /**
    * Reads the cluster configuration and the credentials that it refers to.
    *
@@ -14,16 +23,24 @@ public record NodeConfig(Path file, ClusterConfig cluster, NodeSpec self, Creden
    */
   public static NodeConfig load(Path clusterConfigFile, String nodeId) {
     ClusterConfig cluster = ClusterConfig.load(clusterConfigFile);
+    NodeSpec self = cluster.getNode(nodeId);
     return new NodeConfig(
         clusterConfigFile,
         cluster,
-        cluster.getNode(nodeId),
-        Credentials.load(cluster.credentialsDirectory()));
+        self,
+        Credentials.load(cluster.credentialsDirectory()),
+        ShardOverrides.load(self.dataDirectory()));
   }
 
   /** Returns this node's view of {@code newCluster}. */
   public NodeConfig withCluster(ClusterConfig newCluster) {
-    return new NodeConfig(file, newCluster, newCluster.getNode(self.id()), credentials);
+    return new NodeConfig(file, newCluster, newCluster.getNode(self.id()), credentials, overrides);
+  }
+
+  /** Returns this configuration with those of {@code clusterOverrides} that apply to its shard. */
+  public NodeConfig withOverrides(List<ConfigOverride> clusterOverrides) {
+    return new NodeConfig(
+        file, cluster, self, credentials, ShardOverrides.select(clusterOverrides, self.shard()));
   }
 
   /** Returns this node's shard, which lists it as a voter or as an observer. */
@@ -51,18 +68,17 @@ public record NodeConfig(Path file, ClusterConfig cluster, NodeSpec self, Creden
 
   /** Returns the user's {@code mysqld} options by name, in file order. */
   public Map<String, String> getMysqlOptions() {
-    Map<String, String> options = new LinkedHashMap<>();
-    cluster.mysqlOptions().asMap().forEach((name, value) -> options.put(name, value.asString()));
-    return options;
+    return overrides.applyToMysqlOptions(cluster.mysqlOptions());
   }
 
   /**
-   * Returns the defaults of {@code type}, overridden by the file's {@code settings} section.
+   * Returns the defaults of {@code type}, overridden by the file's {@code settings} section and
+   * {@link #overrides}.
    *
    * @throws ConfigException for an unknown key or an invalid value
    * @see SettingsBinder
    */
   public <T> T bindSettings(Class<T> type) {
-    return SettingsBinder.bind(cluster.settings(), type);
+    return SettingsBinder.bind(overrides.applyToSettings(cluster.settings()), type);
   }
 }

@@ -12,6 +12,8 @@ public final class HttpRouter {
   public enum Access {
     PUBLIC,
     API_KEY,
+    /** Any known key, even while the server cannot learn of a revocation. */
+    LAST_KNOWN_KEY,
     /** The gateways' key or the admin key. */
     GATEWAY_KEY,
     ADMIN_KEY

@@ -29,7 +29,10 @@ public record MonitoringEndpoints(ServingState servingState, PrometheusMeterRegi
       router.addRoute(HttpMethod.GET, "/health/" + role, Access.PUBLIC, request -> checkRole(role));
     }
     router.addRoute(
-        HttpMethod.GET, "/metrics", Access.API_KEY, request -> getMetrics(request.getPrincipal()));
+        HttpMethod.GET,
+        "/metrics",
+        Access.LAST_KNOWN_KEY,
+        request -> getMetrics(request.getPrincipal()));
   }
 
   private CompletableFuture<ApiResponse> checkRole(NodeRole expectedRole) {

@@ -30,7 +30,10 @@ record RequestAuthorizer(ApiKeys apiKeys) {
       throw TidemarkException.of(
           ErrorCode.UNAUTHENTICATED, "the header 'Authorization: Bearer API_KEY' is missing");
     }
-    Principal principal = apiKeys.authenticate(apiKey);
+    Principal principal =
+        access == Access.LAST_KNOWN_KEY
+            ? apiKeys.authenticateLastKnown(apiKey)
+            : apiKeys.authenticate(apiKey);
     if (principal == null) {
       throw TidemarkException.of(ErrorCode.UNAUTHENTICATED, "the API key is unknown or revoked");
     }

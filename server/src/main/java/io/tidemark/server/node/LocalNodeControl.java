@@ -3,6 +3,7 @@ package io.tidemark.server.node;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.admin.AdminServices;
+import io.tidemark.server.config.BuildVersion;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.flow.FlowController;
@@ -14,6 +15,7 @@ import io.tidemark.server.supervisor.SupervisedMysql;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermark;
 import io.tidemark.server.watermark.Watermarks;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +60,9 @@ record LocalNodeControl(
         watermarks.quarantine().getReleaseCount(),
         repairs.getStatus(),
         self.zone(),
-        consensus.isVoter());
+        consensus.isVoter(),
+        BuildVersion.getVersion(),
+        Objects.toString(consensus.getLocalState().getState().mysqlVersion(), null));
   }
 
   @Override

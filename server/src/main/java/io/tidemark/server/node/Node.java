@@ -101,7 +101,7 @@ public final class Node implements AutoCloseable {
 
   private Node(NodeConfig config) throws IOException {
     this.config = config;
-    settings = config.bindSettings(NodeSettings.class);
+    settings = ConfigService.bindSettings(config);
     tls = NodeTls.load(CertificateFiles.of(config));
     admin = addComponent(new AdminServices(config, tls, registry));
     monitor = addComponent(new ShardMonitor(config.self(), admin::getClientConfig, registry));
@@ -109,7 +109,7 @@ public final class Node implements AutoCloseable {
 
   /** Returns once the listeners are bound. The node then finds its role in the background. */
   public static Node start(NodeConfig config) throws IOException {
-    Node node = new Node(config);
+    Node node = new Node(ConfigService.fetchOverrides(config));
     try {
       node.startComponents();
     } catch (IOException | RuntimeException e) {
@@ -306,6 +306,7 @@ public final class Node implements AutoCloseable {
     httpServer.addOperatorRoutes(control);
     GroupEndpoints.addRoutes(httpServer);
     admin.start(consensus, control, mysql, httpServer.getRouter());
+    addComponent(new ConfigService(admin, config, settings)).start(httpServer.getRouter());
     repairs.start(control, httpServer.getRouter());
     monitor.addTo(httpServer.getRouter());
     membership.routes().accept(httpServer.getRouter());

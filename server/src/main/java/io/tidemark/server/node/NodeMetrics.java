@@ -3,6 +3,8 @@ package io.tidemark.server.node;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.tidemark.protocol.NodeRole;
@@ -14,6 +16,7 @@ import io.tidemark.server.watermark.Watermarks;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Registers the metrics that describe a node as a whole. Stateless. */
 final class NodeMetrics {
@@ -74,10 +77,28 @@ final class NodeMetrics {
             source -> ProcessMetrics.readCpuSeconds(source.mysql().getPid()))
         .baseUnit("seconds")
         .register(registry);
+    registerMysqlVersion(registry, node);
     ProcessMetrics.register(registry);
     new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
     JvmGcMetrics gcMetrics = new JvmGcMetrics();
     gcMetrics.bindTo(registry);
     return gcMetrics;
+  }
+
+  /** The version is unknown until MySQL has started, and a clone can change it. */
+  private static void registerMysqlVersion(MeterRegistry registry, LocalNodeControl node) {
+    MultiGauge gauge =
+        MultiGauge.builder("tidemark.mysql.version")
+            .description("1, with the MySQL version as a label")
+            .register(registry);
+    Runnable update =
+        () -> {
+          String version =
+              Objects.toString(
+                  node.consensus().getLocalState().getState().mysqlVersion(), "unknown");
+          gauge.register(List.of(MultiGauge.Row.of(Tags.of("version", version), 1)));
+        };
+    update.run();
+    node.servingState().addListener(update);
   }
 }

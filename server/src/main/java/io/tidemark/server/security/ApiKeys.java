@@ -84,6 +84,15 @@ public final class ApiKeys {
     return principal;
   }
 
+  /**
+   * Like {@link #authenticate}, but accepts a known service key even while the keys are not
+   * current. It is for metrics, which hold no rows and are needed most in an outage.
+   */
+  public @Nullable Principal authenticateLastKnown(String key) {
+    Principal known = servicePrincipals.get(hashKey(key));
+    return known != null ? known : authenticate(key);
+  }
+
   /** Sets the condition that no shard can have a service key that this process lacks. */
   public void setCompleteCondition(BooleanSupplier condition) {
     areServiceKeysComplete = condition;

@@ -1,9 +1,11 @@
 package io.tidemark.server.topology;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.RegisteredGateway;
 import io.tidemark.server.config.ClusterConfig;
+import io.tidemark.server.config.ConfigOverride;
 import io.tidemark.server.config.Credentials;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.ShardSpec;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards in the order of their numbers, which are never reused
  * @param spares machines without a shard
  * @param settings the {@code settings} of {@code cluster.yaml}, as nested maps of strings
+ * @param overrides the values of {@code config set}
  */
 public record Topology(
     String clusterId,
@@ -34,7 +37,8 @@ public record Topology(
     List<TopologyNode> spares,
     List<RegisteredGateway> gateways,
     Map<String, Object> settings,
-    Map<String, Object> mysqlOptions) {
+    Map<String, Object> mysqlOptions,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConfigOverride> overrides) {
   /** The shard whose log orders the changes. */
   public static final int HOME_SHARD = 0;
 
@@ -119,6 +123,7 @@ public record Topology(
   }
 
   public Topology {
+    overrides = copyElements(overrides, "overrides");
     checkPresent(clusterId, "cluster_id");
     shards = copyElements(shards, "shards");
     spares = copyElements(spares, "spares");
@@ -146,7 +151,8 @@ public record Topology(
         List.of(),
         List.of(),
         config.settings().toPlainMap(),
-        config.mysqlOptions().toPlainMap());
+        config.mysqlOptions().toPlainMap(),
+        List.of());
   }
 
   /**
@@ -188,19 +194,28 @@ public record Topology(
     } else {
       newShards.add(shard);
     }
-    return new Topology(clusterId, version, newShards, spares, gateways, settings, mysqlOptions);
+    return new Topology(
+        clusterId, version, newShards, spares, gateways, settings, mysqlOptions, overrides);
   }
 
   Topology withGateways(List<RegisteredGateway> newGateways) {
-    return new Topology(clusterId, version, shards, spares, newGateways, settings, mysqlOptions);
+    return new Topology(
+        clusterId, version, shards, spares, newGateways, settings, mysqlOptions, overrides);
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(clusterId, newVersion, shards, spares, gateways, settings, mysqlOptions);
+    return new Topology(
+        clusterId, newVersion, shards, spares, gateways, settings, mysqlOptions, overrides);
   }
 
   public Topology withSettings(Map<String, Object> newSettings, Map<String, Object> newOptions) {
-    return new Topology(clusterId, version, shards, spares, gateways, newSettings, newOptions);
+    return new Topology(
+        clusterId, version, shards, spares, gateways, newSettings, newOptions, overrides);
+  }
+
+  public Topology withOverrides(List<ConfigOverride> newOverrides) {
+    return new Topology(
+        clusterId, version, shards, spares, gateways, settings, mysqlOptions, newOverrides);
   }
 
   static <T> T checkPresent(@Nullable T value, String field) {

@@ -133,6 +133,16 @@ class HttpServerTest {
   }
 
   @Test
+  void servesOnlyMetricsToAKnownKeyWhileTheShardHasNoLeader() throws IOException {
+    startServer(SETTINGS);
+    apiKeys.setCurrentCondition(() -> false);
+    assertThat(exchangeText(formatGet("/metrics", FIRST_KEY + CLOSE))).startsWith("HTTP/1.1 200");
+    assertThat(exchangeText(formatPost(FIRST_KEY + CLOSE, "one"))).startsWith("HTTP/1.1 503");
+    apiKeys.setServiceKeys(List.of());
+    assertThat(exchangeText(formatGet("/metrics", FIRST_KEY + CLOSE))).startsWith("HTTP/1.1 503");
+  }
+
+  @Test
   void sendsContinueOnlyForAnAcceptedRequest() throws IOException {
     startServer(SETTINGS);
     String head = "POST /echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n" + CLOSE;

@@ -105,7 +105,14 @@ class TopologyRulesTest {
 
   private Topology withMachines(List<TopologyNode> spares, List<RegisteredGateway> gateways) {
     return new Topology(
-        topology.clusterId(), 3, topology.shards(), spares, gateways, Map.of(), Map.of());
+        topology.clusterId(),
+        3,
+        topology.shards(),
+        spares,
+        gateways,
+        Map.of(),
+        Map.of(),
+        List.of());
   }
 
   private static RegisteredGateway createGateway(int shard) {

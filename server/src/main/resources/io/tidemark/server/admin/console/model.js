@@ -9,6 +9,9 @@
  * @property {Role} role
  * @property {number | null} pid
  * @property {string} mysql_address
+ * @property {string | null} [zone]
+ * @property {string | null} [version]
+ * @property {string | null} [mysql_version]
  * @property {number | null} term
  * @property {number | null} durable_position
  * @property {number | null} primary_visible_position

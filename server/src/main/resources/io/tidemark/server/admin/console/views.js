@@ -118,6 +118,9 @@ export function renderShard(shard, samples) {
         "Read p99",
         "Subscriptions",
         "MySQL",
+        "Zone",
+        "Version",
+        "MySQL version",
         "Detail",
       ],
       nodes.map(createNodeRow),
@@ -161,6 +164,9 @@ function createNodeRow(node) {
     formatNumber(node.readP99Ms, " ms"),
     formatNumber(node.subscriptionCount),
     status.mysql_address,
+    status.zone ?? "",
+    status.version ?? "",
+    status.mysql_version ?? "",
     status.detail,
   ];
 }
