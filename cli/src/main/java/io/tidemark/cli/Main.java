@@ -33,6 +33,7 @@ import io.tidemark.cli.operator.PrometheusConfigCommand;
 import io.tidemark.cli.operator.RepairCommand;
 import io.tidemark.cli.operator.ReplaceNodeCommand;
 import io.tidemark.cli.operator.RollingRestartCommand;
+import io.tidemark.cli.operator.SchemaCommand;
 import io.tidemark.cli.operator.StatusCommand;
 import io.tidemark.cli.operator.SwitchoverCommand;
 import io.tidemark.cli.operator.TopCommand;
@@ -98,6 +99,7 @@ public final class Main {
           CertificatesCommand.class,
           PasswordsCommand.class,
           UpdateTimeZonesCommand.class,
+          SchemaCommand.class,
           ConfigCommand.class,
           CheckConfigCommand.class,
           HaproxyConfigCommand.class,

@@ -6,8 +6,12 @@ import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.json.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -15,14 +19,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** {@code config}, {@code check-config} and the versions in the status, on one shared cluster. */
+/**
+ * {@code config}, {@code check-config}, {@code schema diff} and monitoring, on one shared cluster.
+ */
 @Timeout(600)
 class ConfigCommandsIT {
   private static TestCluster cluster;
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(1);
+    cluster = TestCluster.start(2);
   }
 
   @AfterAll
@@ -41,7 +47,8 @@ class ConfigCommandsIT {
     assertThat(output)
         .containsPattern("s0-a +consensus.retention_age +7d +3d")
         .containsPattern("s0-c +mysql_options.innodb_io_capacity +\\(default\\) +700")
-        .contains("need a restart: 3");
+        .containsPattern("s1-c +mysql_options.innodb_io_capacity +\\(default\\) +600")
+        .contains("need a restart: 6");
 
     for (boolean erasesDisk : new boolean[] {false, true}) {
       String nodeId = cluster.getReplicas(0).get(0).id();
@@ -103,5 +110,51 @@ class ConfigCommandsIT {
         .contains(
             "tidemark_node_version{version=\"%s\"} 1".formatted(primary.version()),
             "tidemark_mysql_version{version=\"%s\"} 1".formatted(primary.mysqlVersion()));
+  }
+
+  @Test
+  void dashboardUsesOnlyMetricsThatAPrimaryExports() throws Exception {
+    Path file = Launcher.PROJECT_DIRECTORY.resolve("deploy/grafana/dashboard.json");
+    List<String> expressions = Json.MAPPER.readTree(file.toFile()).findValuesAsText("expr");
+    String primaryId = cluster.waitForPrimary(0).id();
+    String metrics = cluster.sendHttpRequest(cluster.newHttpRequest(primaryId, "/metrics")).body();
+
+    assertThat(
+            Pattern.compile("\\w+(?=\\{)")
+                .matcher(expressions.toString())
+                .results()
+                .map(MatchResult::group))
+        .hasSizeGreaterThanOrEqualTo(expressions.size())
+        .allMatch(name -> Pattern.compile("(?m)^" + name + "[ {]").matcher(metrics).find());
+  }
+
+  @Test
+  void schemaDiffNamesOnlyTheDefinitionsThatDiffer() throws Exception {
+    for (int shard = 0; shard < 2; shard++) {
+      cluster.executeSql(
+          shard,
+          "CREATE DATABASE shop",
+          "CREATE TABLE shop.`or``ders` (id INT AUTO_INCREMENT PRIMARY KEY, total INT)",
+          "INSERT INTO shop.`or``ders` VALUES (%d, 1)".formatted(10 + shard),
+          "CREATE VIEW shop.totals AS SELECT total FROM shop.`or``ders`",
+          "CREATE PROCEDURE shop.ping() SELECT 1",
+          "CREATE EVENT shop.daily ON SCHEDULE EVERY 1 DAY STARTS '2037-01-0%d' DO SELECT 1"
+              .formatted(1 + shard));
+    }
+    assertThat(cluster.runCommand("schema", "diff").assertSuccess().stdout())
+        .contains("same 5 definitions");
+
+    cluster.executeSql(
+        1,
+        "ALTER TABLE shop.`or``ders` ADD note INT",
+        "CREATE TRIGGER shop.audit BEFORE INSERT ON shop.`or``ders` FOR EACH ROW SET NEW.total = 0");
+
+    var result = cluster.runCommand("schema", "diff");
+    assertThat(result.stderr()).contains("definitions differ");
+    assertThat(result.stdout())
+        .contains(
+            "TABLE `shop`.`or``ders` on shards 1 (+) differs from shards 0 (-):\n+   `note` int",
+            "TRIGGER `shop`.`audit`")
+        .doesNotContain("VIEW", "`id`");
   }
 }

@@ -80,12 +80,18 @@ final class MockOverviewServer implements AutoCloseable {
             role == NodeRole.PRIMARY
                 ? new ComparisonStatus("2027-01-02T03:04:05Z", List.of())
                 : null,
-            null,
+            "eu-west-1a",
             /* isVoter= */ true,
-            "0.1.0",
+            "0.1.0-202701101230-ge2265c8d",
             "9.3.0");
     var metrics =
         Map.of(
+            "disk_free_bytes",
+            370,
+            "disk_total_bytes",
+            1000,
+            "retained_seconds",
+            72 * 3600,
             "uptime_ms",
             uptimeMs,
             "read_count",

@@ -27,7 +27,10 @@ record NodeOverview(NodeStatus status, @Nullable Metrics metrics) {
       double readCount,
       double subscriptionCount,
       long latencySampleCount,
-      List<LatencyBucket> latencyBuckets) {}
+      List<LatencyBucket> latencyBuckets,
+      double diskFreeBytes,
+      double diskTotalBytes,
+      double retainedSeconds) {}
 
   static NodeOverview capture(NodeStatus status, MeterRegistry registry) {
     HistogramSnapshot latency = registry.get("tidemark.read.latency").timer().takeSnapshot();
@@ -45,7 +48,10 @@ record NodeOverview(NodeStatus status, @Nullable Metrics metrics) {
                 .mapToDouble(Gauge::value)
                 .sum(),
             latency.count(),
-            buckets));
+            buckets,
+            registry.get("disk.free").gauge().value(),
+            registry.get("disk.total").gauge().value(),
+            registry.get("tidemark.log.retained.seconds").gauge().value()));
   }
 
   NodeOverview redactFor(Principal principal) {

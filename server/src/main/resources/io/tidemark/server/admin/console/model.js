@@ -31,6 +31,9 @@
  * @property {number} read_count
  * @property {number} subscription_count
  * @property {number} latency_sample_count
+ * @property {number} disk_free_bytes
+ * @property {number} disk_total_bytes 0 from a node of commit e2265c8d
+ * @property {number} retained_seconds
  * @property {{upper_bound_ms: number, count: number}[]} latency_buckets
  */
 
@@ -46,6 +49,8 @@
  * @property {number | null} readRate
  * @property {number | null} readP99Ms
  * @property {number | null} subscriptionCount
+ * @property {number | null} diskUsePercent
+ * @property {number | null} retainedHours
  */
 
 /**
@@ -141,7 +146,13 @@ function createNodeSample({ status, metrics }, previous, knownDurable) {
     readRate: null,
     readP99Ms: null,
     subscriptionCount: metrics?.subscription_count ?? null,
+    diskUsePercent: null,
+    retainedHours: null,
   };
+  if (metrics?.disk_total_bytes) {
+    sample.diskUsePercent = 100 * (1 - metrics.disk_free_bytes / metrics.disk_total_bytes);
+    sample.retainedHours = metrics.retained_seconds / 3600;
+  }
   if (metrics && previous?.metrics && metrics.uptime_ms > previous.metrics.uptime_ms) {
     const seconds = (metrics.uptime_ms - previous.metrics.uptime_ms) / 1000;
     const transactionCount = computeIncrease(
