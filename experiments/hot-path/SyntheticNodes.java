@@ -6,6 +6,7 @@ import io.tidemark.mysql.charset.Collation;
 import io.tidemark.protocol.*;
 import io.tidemark.protocol.row.*;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.binary.*;
 import io.tidemark.server.change.*;
 import io.tidemark.server.config.SettingsBinder;
@@ -20,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.*;
+import java.util.concurrent.*;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -32,6 +34,7 @@ public final class SyntheticNodes {
   private static final long GROUP_INTERVAL_NS = 2_200_000;
   private static final long HISTORY_ID = 7;
   private static final String LETTERS = "aaabcddeeeeefghhiiijkllmnnnooopqrrrsssttttuuvwxyz      0123456789";
+  private static final ScheduledExecutorService TIMER = Executors.newSingleThreadScheduledExecutor();
   private static final TableSchema SCHEMA = createSchema();
   private static final CachePolicy POLICY = CachePolicy.of(SCHEMA, index -> Collation.BYTES);
 
@@ -55,7 +58,7 @@ public final class SyntheticNodes {
     var memory = new MemoryBudget(registry);
     var large = new LargeTransactionCache(1 << 20, memory, null, new ReplayQueue((task, delay) -> {}));
     copy = new GatewayShard(shard, null, null, new RecentEvents(8 << 20, large),
-        SettingsBinder.bind(Map.of("cache_bytes", 16L << 20), ReadSettings.class), null,
+        SettingsBinder.bind(Map.of("cache_bytes", 16L << 20), ReadSettings.class), TIMER,
         Runnable::run, StreamMetrics.register(registry), registry);
     var field = GatewayShard.class.getDeclaredField("assembler");
     field.setAccessible(true);
@@ -87,6 +90,7 @@ public final class SyntheticNodes {
     var context = new ListenerContext("s" + shard, state,
         List.of(new ServedShard(copy.toServedShard().reader(), source, null, null)), false, memory,
         new PacingController(pacing, System::nanoTime, registry),
+        AdmissionController.start(AdmissionController.QuorumState.NONE, registry),
         new ApiKeys("key", "admin")::authenticate, tls::newListenerHandler,
         () -> Message.TopologyResult.EMPTY);
     BinaryServer.start(new InetSocketAddress("127.0.0.1", port), context,

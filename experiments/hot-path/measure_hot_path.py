@@ -151,7 +151,7 @@ def measure(options: argparse.Namespace, processes: list[subprocess.Popen[str]])
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("libraries", type=Path, help="the lib directory of the measured build")
-    parser.add_argument("--node-libraries", type=Path, required=True, help="that of 8d554c12")
+    parser.add_argument("--node-libraries", type=Path, help="that of the nodes; default: the same")
     parser.add_argument("--directory", type=Path, required=True)
     parser.add_argument("--java", default="java", help="25 or later for the default options")
     parser.add_argument("--gateway-options", default=f"{ZGC} -XX:ZCollectionIntervalMinor=4")
@@ -166,6 +166,7 @@ def main() -> None:
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
+    options.node_libraries = options.node_libraries or options.libraries
     options.directory.mkdir(parents=True, exist_ok=True)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     write_configuration(options.directory, options.shards, options.listed_gateways)
