@@ -58,7 +58,7 @@ final class NodeSet {
     this.connector = connector;
     this.clock = clock;
     this.onStateChange = onStateChange;
-    standbyPolicy = new StandbyPolicy(clock);
+    standbyPolicy = new StandbyPolicy(clock, onStateChange);
     health =
         new NodeHealth(
             selector,

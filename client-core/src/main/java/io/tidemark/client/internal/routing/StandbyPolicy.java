@@ -46,12 +46,9 @@ final class StandbyPolicy {
       long nowNs = clock.getTimeNs();
       boolean isLagging = false;
       if (nowNs != lastTickNs) {
-        isLagging = firstPosition < (isPaused ? secondPosition : lastTickPosition);
+        isLagging = firstPosition < lastTickPosition;
         lastTickNs = nowNs;
         lastTickPosition = secondPosition;
-      }
-      if (isLagging && isPaused) {
-        recordLag();
       }
       if (isLagging || isSilent) {
         shardHoldEndNs = nowNs + HOLD_NS;
@@ -61,6 +58,7 @@ final class StandbyPolicy {
   }
 
   private final TickClock clock;
+  private final Runnable onOvertaken;
   private final long[] lastBatchTimesNs = new long[NodeSelector.MAX_NODE_COUNT];
   private long windowEndNs;
   private long windowEventCount;
@@ -71,7 +69,9 @@ final class StandbyPolicy {
   private boolean isBusy;
   private boolean isPaused;
 
-  StandbyPolicy(TickClock clock) {
+  /** {@code onOvertaken} runs when {@link #isOvertaken} begins to hold between two ticks. */
+  StandbyPolicy(TickClock clock, Runnable onOvertaken) {
+    this.onOvertaken = onOvertaken;
     this.clock = clock;
   }
 
@@ -83,12 +83,14 @@ final class StandbyPolicy {
   void recordBatch(int node, int newEventCount) {
     lastBatchTimesNs[node] = clock.getTimeNs();
     windowEventCount += newEventCount;
-  }
-
-  /** Records that the second node has sent events while the active one was paused. */
-  void recordLag() {
-    holdEndNs = clock.getTimeNs() + HOLD_NS;
-    silenceNs = MIN_SILENCE_NS;
+    if (isPaused && node == secondNode && newEventCount > 0 && isSilent(activeNode)) {
+      boolean wasHolding = clock.getTimeNs() < holdEndNs;
+      holdEndNs = clock.getTimeNs() + HOLD_NS;
+      silenceNs = MIN_SILENCE_NS;
+      if (!wasHolding) {
+        onOvertaken.run();
+      }
+    }
   }
 
   void onTick(int newActiveNode, int newSecondNode) {

@@ -10,7 +10,8 @@ class StandbyPolicyTest {
   private static final int SECOND = 5;
 
   private final TickClock clock = new TickClock(5 * TICK_NS, 0);
-  private final StandbyPolicy policy = new StandbyPolicy(clock);
+  private int overtakenCount;
+  private final StandbyPolicy policy = new StandbyPolicy(clock, () -> overtakenCount++);
   private long systemTimeNs;
   private int eventsPerTick = 100;
 
@@ -29,8 +30,11 @@ class StandbyPolicyTest {
     assertThat(countTicksUntilActivation()).isEqualTo(2);
     assertThat(policy.isOvertaken(1 << ACTIVE)).isFalse();
 
-    runTicks(1, SECOND);
-    policy.recordLag();
+    policy.recordBatch(SECOND, 0);
+    assertThat(overtakenCount).isZero();
+    policy.recordBatch(SECOND, 10);
+    policy.recordBatch(SECOND, 10);
+    assertThat(overtakenCount).isOne();
     assertThat(policy.isOvertaken(1 << ACTIVE)).isTrue();
     assertThat(policy.isOvertaken(1 << SECOND)).isFalse();
     assertThat(policy.isOvertaken(1 << ACTIVE | 1 << SECOND)).isFalse();
@@ -54,17 +58,6 @@ class StandbyPolicyTest {
 
     runTicks((int) (StandbyPolicy.HOLD_NS / TICK_NS), ACTIVE, SECOND);
     assertThat(lagging.updateNeed(20_000, 20_000, false)).isFalse();
-  }
-
-  @Test
-  void pauseThatOneShardConfirmsKeepsAllSecondStreams() {
-    runTicks(200, ACTIVE);
-    runTicks(3, SECOND);
-    policy.createShardPolicy().updateNeed(100, 130, false);
-
-    runTicks(5, ACTIVE, SECOND);
-
-    assertThat(policy.createShardPolicy().updateNeed(200, 200, false)).isTrue();
   }
 
   @Test
