@@ -21,6 +21,7 @@ final class FlowPolicy {
 
   private final LongPredicate isBulkPosition;
   private final Map<String, ReplicaLimit> replicasById = new HashMap<>();
+  private final OutageAllowance allowance = new OutageAllowance();
   private @Nullable CatchUpReserve reserve;
 
   /** {@code isBulkPosition} tells whether the transaction at a position is DDL or large. */
@@ -39,9 +40,20 @@ final class FlowPolicy {
                     .thenComparing(replica -> replica.getProgress().isActive(nowNs))
                     .thenComparingDouble(ReplicaLimit::getCommitRate))
             .orElse(null);
+    allowance.addSample(nowNs, durablePosition, peers.size(), replicas);
     if (successor == null) {
       return CommitThrottle.UNLIMITED;
     }
+    double limit = computeLimit(nowNs, successor);
+    double allowedRate = allowance.getCommitRate(successor.getProgress().getBacklogSeconds());
+    if (allowedRate > limit) {
+      successor.exemptLargeBacklog(); // It may outlast the outage.
+    }
+    return Math.max(limit, allowedRate);
+  }
+
+  private double computeLimit(long nowNs, ReplicaLimit successor) {
+    Collection<ReplicaLimit> replicas = replicasById.values();
     if (successor.isCurrent()) {
       replicas.forEach(ReplicaLimit::exemptLargeBacklog);
     }

@@ -67,7 +67,7 @@ final class ReplicaLimit {
     return !isCatchingUp && !isBehind;
   }
 
-  /** Call it while the other replica is current. */
+  /** Call it while this replica's limit does not apply. */
   void exemptLargeBacklog() {
     isCatchingUp |= progress.getBacklogSeconds() > MAX_SUCCESSOR_BACKLOG_SECONDS;
   }

@@ -173,6 +173,44 @@ class FlowPolicyTest {
     assertThat(throttle.getTotalDelaySeconds()).isZero();
   }
 
+  @Test
+  void delaysNothingForASlowReplicaThroughTheLossAndReturnOfTheOther() {
+    runWriters(1822, 30);
+    second.isDown = true;
+    runWriters(0, 2);
+    first.applyRate = 1600;
+    runWriters(2700, 4);
+    runWriters(1822, 54);
+    second.isDown = false;
+    runWriters(1822, 70);
+    assertThat(throttle.getTotalDelaySeconds()).isZero();
+    assertThat(getMinBacklogSeconds()).isLessThan(0.4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900, 1822", "4000, 20000"})
+  void boundsTheBacklogOfTheOnlyReplica(int applyRate, int offeredRate) {
+    runWriters(1822, 30);
+    second.isDown = true;
+    first.applyRate = applyRate;
+    runWriters(offeredRate, 300);
+    assertThat(maxTakeoverSeconds).isLessThan(OutageAllowance.MAX_BACKLOG_SECONDS);
+    assertThat(runWriters(offeredRate, 10).getAverage()).isGreaterThan(0.85 * applyRate);
+  }
+
+  @Test
+  void removesTheBacklogOfAnOutageIfTheReturnedReplicaIsSlowToo() {
+    runWriters(1822, 30);
+    second.isDown = true;
+    first.applyRate = 1500;
+    second.applyRate = 1400;
+    runWriters(1822, 60);
+    second.isDown = false;
+    runWriters(1822, 290);
+    assertThat(runWriters(1822, 300).getMin()).isGreaterThan(1200);
+    assertThat(getMinBacklogSeconds()).isLessThan(0.7);
+  }
+
   @ParameterizedTest
   @CsvSource({"10000, 3400", "1458, 1450"})
   void exemptsTheBacklogBehindDdl(int offeredRate, int expectedRate) {
