@@ -110,6 +110,7 @@ public final class MysqlAdmin {
             + " SOURCE_CONNECT_RETRY = 1, SOURCE_RETRY_COUNT = 10, SOURCE_SSL = 0",
         source.host(),
         source.port());
+    chooseScheduler(new ApplierMonitor(session, TIMEOUT).readWorkerCount());
     session.execute(
         TIMEOUT, "START REPLICA USER = ? PASSWORD = ?", source.user(), source.password());
   }
@@ -120,11 +121,28 @@ public final class MysqlAdmin {
     session.execute(TIMEOUT, "STOP REPLICA SQL_THREAD");
     session.execute(
         TIMEOUT, "SET GLOBAL replica_parallel_workers = ?", Math.max(minCount, workerCount));
+    chooseScheduler(workerCount);
     session.execute(TIMEOUT, "START REPLICA SQL_THREAD");
   }
 
   public void stopReplica() throws SQLException {
     session.execute(TIMEOUT, "STOP REPLICA");
+  }
+
+  /**
+   * LOGICAL_CLOCK gives a transaction only to an idle worker, which costs two thread wake-ups for
+   * each. DATABASE queues them, and one worker commits them in order. See
+   * journal/decisions/starved-commits.md.
+   */
+  private void chooseScheduler(int workerCount) throws SQLException {
+    if (readServerVersion().needsQueuedWorker()) {
+      boolean isParallel = workerCount > 1;
+      session.execute(
+          TIMEOUT,
+          "SET GLOBAL replica_parallel_type = ?, GLOBAL replica_preserve_commit_order = ?",
+          isParallel ? "LOGICAL_CLOCK" : "DATABASE",
+          isParallel ? 1 : 0);
+    }
   }
 
   public Set<String> readSchemaNames() throws SQLException {

@@ -79,6 +79,14 @@ public record MysqlVersion(int major, int minor, int patch) {
     return hasOlderSeriesThan(new MysqlVersion(9, 3, 0)) ? 0 : 1;
   }
 
+  /**
+   * Returns whether the applier needs a worker, and {@code replica_parallel_type} still exists to
+   * give that worker a queue.
+   */
+  boolean needsQueuedWorker() {
+    return getMinApplierWorkerCount() > 0 && hasOlderSeriesThan(new MysqlVersion(9, 5, 0));
+  }
+
   /** Returns the series, such as {@code 8.4}. */
   public String getSeries() {
     return major + "." + minor;

@@ -38,8 +38,16 @@ public final class SafetySettingsCheck {
     expectedValues.putAll(roleSettings);
     query =
         expectedValues.keySet().stream()
-            .map(name -> "@@global." + name + " AS " + name)
+            .map(name -> formatValue(name) + " AS " + name)
             .collect(Collectors.joining(", ", "SELECT ", ""));
+  }
+
+  private static String formatValue(String name) {
+    String value = "@@global." + name;
+    // A single worker commits in order without the setting.
+    return name.equals("replica_preserve_commit_order")
+        ? "(" + value + " OR @@global.replica_parallel_workers <= 1)"
+        : value;
   }
 
   /** Describes the first setting that has changed, if any. */
