@@ -88,9 +88,9 @@ public final class MysqlOptions {
           // next two to 1 only if another tool needs a crashed server's files to be complete: they
           // make commits slower. See journal/decisions/primary-without-fsync.md.
           entry("innodb_flush_log_at_trx_commit", "0"),
-          // A rotation blocks commits while it fsyncs the old file, so little may be left unsynced.
-          // These count group commits and events. See journal/decisions/commit-stalls.md.
-          entry("sync_binlog", "500"),
+          entry("sync_binlog", "0"),
+          // A rotation blocks the applier while it fsyncs the old file, so little may be left
+          // unsynced. This counts events. See journal/decisions/commit-stalls.md.
           entry("sync_relay_log", "2500"),
           // InnoDB writes pages in one burst per second, which delays the Raft log's fsyncs.
           entry("innodb_redo_log_capacity", "512M"),

@@ -54,6 +54,7 @@ import io.tidemark.server.security.CertificateFiles;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.server.snapshot.SnapshotService;
 import io.tidemark.server.supervisor.BinlogRotator;
+import io.tidemark.server.supervisor.BinlogSyncer;
 import io.tidemark.server.supervisor.ClonePreemption;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
 import io.tidemark.server.supervisor.RedoLogSyncer;
@@ -189,6 +190,8 @@ public final class Node implements AutoCloseable {
             settings.consensus().toLogSettings());
     var syncer = new RedoLogSyncer(mysql.getEndpoint(), watermarks, rotator);
     startTimer("mysql-sync", BinlogRotator.CHECK_INTERVAL, syncer::syncIfDue);
+    var binlogSyncer = new BinlogSyncer(config.self().dataDirectory(), watermarks);
+    startTimer("binlog-sync", BinlogSyncer.INTERVAL, binlogSyncer::syncIfChanged);
     LocalNodeControl control =
         new LocalNodeControl(
             admin, consensus, mysql, roles, repairs, flow, watermarks, servingState);

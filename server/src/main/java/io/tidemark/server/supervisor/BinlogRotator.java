@@ -10,7 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,7 @@ public final class BinlogRotator {
   private static final int ROTATIONS_PER_RETENTION = 4;
 
   private final MysqlEndpoint endpoint;
-  private final Path mysqlDirectory;
+  private final MysqlDataDirectory directory;
   private final Watermarks watermarks;
   private final Duration maxAge;
   private final long maxBytes;
@@ -37,7 +37,7 @@ public final class BinlogRotator {
       MysqlEndpoint endpoint, Path nodeDataDirectory, Watermarks watermarks, LogSettings log) {
     this.endpoint = endpoint;
     this.watermarks = watermarks;
-    mysqlDirectory = new MysqlDataDirectory(nodeDataDirectory).getPath();
+    directory = new MysqlDataDirectory(nodeDataDirectory);
     maxAge = log.retentionAge().dividedBy(ROTATIONS_PER_RETENTION);
     maxBytes = log.retentionBytes() / ROTATIONS_PER_RETENTION;
   }
@@ -62,9 +62,8 @@ public final class BinlogRotator {
   }
 
   private boolean isDue() throws IOException {
-    List<String> names = Files.readAllLines(mysqlDirectory.resolve("binlog.index"));
+    Optional<Path> file = directory.findActiveBinlog();
     return Duration.ofNanos(System.nanoTime() - rotationTimeNs).compareTo(maxAge) > 0
-        || (!names.isEmpty()
-            && Files.size(mysqlDirectory.resolve(names.get(names.size() - 1))) > maxBytes);
+        || (file.isPresent() && Files.size(file.get()) > maxBytes);
   }
 }

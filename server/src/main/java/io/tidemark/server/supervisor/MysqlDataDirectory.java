@@ -10,6 +10,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
@@ -54,6 +55,12 @@ public final class MysqlDataDirectory {
 
   public Path getPath() {
     return path;
+  }
+
+  /** Returns the last file of the binlog's index. */
+  Optional<Path> findActiveBinlog() throws IOException {
+    List<String> names = Files.readAllLines(path.resolve("binlog.index"));
+    return names.stream().reduce((earlier, later) -> later).map(path::resolve);
   }
 
   /** Keeps the node from starting until {@link #getPath} exists. */
