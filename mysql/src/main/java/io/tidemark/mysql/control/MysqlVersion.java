@@ -83,7 +83,7 @@ public record MysqlVersion(int major, int minor, int patch) {
    * Returns whether the applier needs a worker, and {@code replica_parallel_type} still exists to
    * give that worker a queue.
    */
-  boolean needsQueuedWorker() {
+  public boolean needsQueuedWorker() {
     return getMinApplierWorkerCount() > 0 && hasOlderSeriesThan(new MysqlVersion(9, 5, 0));
   }
 

@@ -170,7 +170,11 @@ final class TransactionSender {
             smallTables,
             version.hasHashScanBug());
     rewriter.rewriteTransaction(
-        content::openCorrectedEvents, content.getCatalog(), plan.analysis, options, sink);
+        content::openCorrectedEvents,
+        content.getCatalog(),
+        plan.analysis,
+        options,
+        new QueuedWorkerFilter(sink));
   }
 
   private static boolean isStrict(TransactionAnalysis analysis, FeedMode mode) {

@@ -20,7 +20,9 @@ final class OutageAllowance {
   /** Writers exceed their usual rate after a failover, until their queues are empty. */
   private static final double USUAL_RATE_FACTOR = 2;
 
-  /** The moving average of the transactions per second while a replica kept up, before any outage. */
+  /**
+   * The moving average of the transactions per second while a replica kept up, before any outage.
+   */
   private double usualRate;
 
   private long lastSampleNs;

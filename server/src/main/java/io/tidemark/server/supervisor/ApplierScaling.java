@@ -35,11 +35,11 @@ final class ApplierScaling {
 
   /**
    * Workers commit in order, so they all wait whenever the host withholds the core of one. Without
-   * disk reads they start only above this run share. See journal/decisions/lost-zone.md.
+   * disk reads they start only above this run share. See journal/decisions/starved-commits.md.
    */
-  private static final double MIN_START_RUN_SHARE = 0.85;
+  private static final double MIN_START_RUN_SHARE = 0.95;
 
-  private static final double MIN_WORKER_RUN_SHARE = 0.75;
+  private static final double MIN_WORKER_RUN_SHARE = 0.85;
 
   /** The weight of each sample in the moving average of the run share. */
   private static final double RUN_SHARE_WEIGHT = 0.3;

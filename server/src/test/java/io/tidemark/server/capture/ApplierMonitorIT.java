@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.control.ApplierMonitor;
+import io.tidemark.mysql.control.SafetySettingsCheck;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.FutureTask;
@@ -38,6 +39,28 @@ class ApplierMonitorIT extends ReplicationFixture {
     replica.mysql.getAdmin().stopReplica();
     replica.mysql.getAdmin().startReplica(replica.feedEndpoint);
     assertThat(monitor.findStopReason()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "4, 1"})
+  void dropsTheCommitOrderSettingOnlyForASingleWorker(int workerCount, String expectedValue)
+      throws Exception {
+    var admin = replica.mysql.getAdmin();
+    admin.setApplierWorkerCount(workerCount);
+    admin.stopReplica();
+    replica.query("SET GLOBAL replica_preserve_commit_order = 1");
+    admin.startReplica(replica.feedEndpoint);
+    assertThat(replica.queryValue("SELECT @@replica_preserve_commit_order"))
+        .isEqualTo(admin.readServerVersion().needsQueuedWorker() ? expectedValue : "1");
+
+    admin.stopReplica();
+    replica.query("SET GLOBAL replica_preserve_commit_order = 0");
+    assertThat(
+            SafetySettingsCheck.REPLICA.findViolation(
+                replica.mysql.getSession(), ReplicatedServer.TIMEOUT))
+        .matches(violation -> violation.isPresent() == workerCount > 1);
+    replica.query("SET GLOBAL replica_preserve_commit_order = 1");
+    admin.startReplica(replica.feedEndpoint);
   }
 
   @ParameterizedTest

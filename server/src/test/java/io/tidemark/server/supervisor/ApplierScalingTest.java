@@ -90,6 +90,13 @@ class ApplierScalingTest {
   }
 
   @Test
+  void startsNoWorkersWhileATenthOfTheTimeIsWithheld() {
+    runShare = 0.9;
+    countSecondsUntilChange(1000, 0);
+    assertThat(countSecondsUntilChange(1000, 6000)).isEqualTo(MAX_SECONDS);
+  }
+
+  @Test
   void keepsAConfiguredWorkerCount() {
     workerCount = 7;
     assertThat(countSecondsUntilChange(6000, 3000)).isEqualTo(MAX_SECONDS);
