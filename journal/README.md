@@ -46,6 +46,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Flush pacing](decisions/flush-pacing.md)
 - [Pacing by the link's delay](decisions/link-pacing.md)
 - [Packets, rounds and CPU of a commit](decisions/commit-path.md)
+- [Commits and the applier on machines whose cores are withheld](decisions/starved-commits.md)
 - [A log that may have lost writes forks into a new history](decisions/forks.md)
 - [Garbage collection](decisions/garbage-collection.md)
 - [Where a group starts, and what its offset covers](decisions/group-starts.md)

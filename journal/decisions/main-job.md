@@ -150,7 +150,7 @@ In the seconds without a commit backlog, the read-back p99 was 100 to 170 ms, an
 | --- | --- |
 | Shards 1, 6, 38, 20, 18, 4 and 3, at 0.8 to 3.9 s | Each changed its primary in the measured time. There were 19 such changes in the 2 minutes. 15 of the 18 shards with a commit p99 above 170 ms had one |
 | Shard 1, the slowest | Two of its three machines lost a core each, and the primary role alternated between them. Only here was flow control notable, with 6 s |
-| Shard 12, at 2.0 s | No handover and no flow control; the cause is unknown |
+| Shard 12, at 2.0 s | A backlog from [a handover 5 s before the measured time](starved-commits.md#problem) |
 | The 30 shards without a handover | Their median read-back p99 was 141 ms, or 2.1 times the floor |
 
 From sending a transaction to its acknowledgment, the p99 was only 90 ms. The rest is the writers' queue: 128 connections at 1,458 to 1,822 tx/s allow a commit 70 to 88 ms, and the busiest row about as much.
