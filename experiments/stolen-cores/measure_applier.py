@@ -1,7 +1,10 @@
 #!/usr/bin/env python3
-"""Measures MySQL's applier while its cores are withheld. See journal/decisions/lost-zone.md.
+"""Measures MySQL's applier while its cores are withheld.
 
-Usage, as root and under taskset: measure_applier.py MYSQL_HOME DIRECTORY FIRST_OF_TWO_PORTS SHARE...
+See journal/decisions/starved-commits.md.
+
+Usage, as root and under taskset:
+    measure_applier.py MYSQL_HOME DIRECTORY FIRST_OF_TWO_PORTS SHARE...
 
 A busy loop with the highest priority takes each core at random times. The applier's threads are
 pinned, because a guest cannot move a thread off a core that its host withholds.
@@ -101,7 +104,8 @@ def measure_rate(port: int, pid: int, applier: Applier, share: float) -> str:
         time.sleep(SAMPLE_S)
         count = max(1, count_applied(port) - start_count)
         rate = count / (time.monotonic() - start_s)
-        return f"{rate:.0f}/{1e3 * (read_cpu_ms(pid) - start_ms) / count:.0f}"
+        cpu_us = 1e3 * (read_cpu_ms(pid) - start_ms) / count
+    return f"{rate:.0f}/{cpu_us:.0f}"
 
 
 def main() -> None:

@@ -91,9 +91,8 @@ def format_phase(totals: Counter[str], report: dict[str, Any], seconds: list[int
         )
 
     def format_cores(host: int) -> str:
-        return "+".join(
-            f"{totals[f'{host} {program}'] / totals['time_ns']:.2f}" for program in ("java", "mysql")
-        )
+        times_ns = (totals[f"{host} {program}"] for program in ("java", "mysql"))
+        return "+".join(f"{time_ns / totals['time_ns']:.2f}" for time_ns in times_ns)
 
     entry_count = max(1, totals["0 capture_acknowledgment_seconds_count"])
     commit_count = max(1, totals["0 commit_latency_seconds_count"])

@@ -182,16 +182,7 @@ public final class Node implements AutoCloseable {
         .start();
     startClonePreemption(consensus, observers, mysql.getEndpoint());
     startTimer("binlog-purge", BINLOG_PURGE_INTERVAL, mysql::purgeBinlog);
-    var rotator =
-        new BinlogRotator(
-            mysql.getEndpoint(),
-            config.self().dataDirectory(),
-            watermarks,
-            settings.consensus().toLogSettings());
-    var syncer = new RedoLogSyncer(mysql.getEndpoint(), watermarks, rotator);
-    startTimer("mysql-sync", BinlogRotator.CHECK_INTERVAL, syncer::syncIfDue);
-    var binlogSyncer = new BinlogSyncer(config.self().dataDirectory(), watermarks);
-    startTimer("binlog-sync", BinlogSyncer.INTERVAL, binlogSyncer::syncIfChanged);
+    startMysqlSyncers(mysql.getEndpoint(), watermarks);
     LocalNodeControl control =
         new LocalNodeControl(
             admin, consensus, mysql, roles, repairs, flow, watermarks, servingState);
@@ -331,6 +322,16 @@ public final class Node implements AutoCloseable {
         settings.stream(),
         memory,
         registry);
+  }
+
+  private void startMysqlSyncers(MysqlEndpoint endpoint, Watermarks watermarks) {
+    Path directory = config.self().dataDirectory();
+    var rotator =
+        new BinlogRotator(endpoint, directory, watermarks, settings.consensus().toLogSettings());
+    var syncer = new RedoLogSyncer(endpoint, watermarks, rotator);
+    startTimer("mysql-sync", BinlogRotator.CHECK_INTERVAL, syncer::syncIfDue);
+    var binlogSyncer = new BinlogSyncer(directory, watermarks);
+    startTimer("binlog-sync", BinlogSyncer.INTERVAL, binlogSyncer::syncIfChanged);
   }
 
   private void startClonePreemption(
