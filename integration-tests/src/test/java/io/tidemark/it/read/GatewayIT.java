@@ -172,13 +172,28 @@ class GatewayIT {
         "SET cte_max_recursion_depth = " + rowCount,
         "INSERT INTO shop.bulk WITH RECURSIVE n (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n"
             + (" WHERE id < " + rowCount + ") SELECT id, 0 FROM n"));
+    // A snapshot that starts before the insert on a lagging replica sends its events and its rows.
+    long position = cluster.waitForPrimary(0).durablePosition();
+    cluster.waitUntil(
+        "all copies show the insert",
+        () ->
+            cluster.getStatuses().stream()
+                .filter(status -> status.shard() == 0)
+                .allMatch(
+                    status ->
+                        Math.min(status.visiblePosition(), status.primaryVisiblePosition())
+                            >= position));
     var request = SubscriptionRequest.builder().shard(0).table("shop.bulk");
     try (Subscription snapshot = client.subscribe(request.from(StartPosition.snapshot()).build());
         Subscription replay =
             client.subscribe(request.from(StartPosition.earliest()).keysOnly(true).build())) {
       List<Key> keys = IntStream.rangeClosed(1, rowCount).mapToObj(id -> Key.of(id)).toList();
       for (Subscription subscription : List.of(snapshot, replay)) {
-        assertThat(takeEvents(subscription, rowCount)).extracting(ChangeEvent::key).isEqualTo(keys);
+        Operation operation = subscription == snapshot ? Operation.READ : Operation.CREATE;
+        assertThat(takeEvents(subscription, rowCount))
+            .allMatch(event -> event.operation() == operation)
+            .extracting(ChangeEvent::key)
+            .isEqualTo(keys);
       }
       cluster.executeSql(0, "UPDATE shop.bulk SET version = 1 WHERE id = 5");
       ChangeEvent event = takeEvents(snapshot, 1).get(0);
