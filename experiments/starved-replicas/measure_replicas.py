@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Runs `bench` with TLS on one shard whose replicas are short of CPU time. It needs 24 cores.
+"""Runs `bench` with TLS on one shard whose replicas are short of CPU time.
 
+The defaults need 24 cores.
 Each column of the output covers --step seconds, from the start of `bench`.
 """
 
@@ -104,12 +105,14 @@ def measure(options: argparse.Namespace, directory: Path, nodes: list[int]) -> N
     os.environ["TIDEMARK_CLIENT_CONFIG"] = str(directory / "cluster/client.json")
     config = json.loads((directory / "cluster/client.json").read_text())
     os.environ["TIDEMARK_NODE_JAVA_OPTS"] = "-XX:ActiveProcessorCount=4 -Xms1300m -Xmx4g"
+    cores = sorted(os.sched_getaffinity(0))
 
     def start_node(index: int) -> int:
         node_id = NODE_IDS[index]
-        core_count = options.replica_cores if index else 4
+        first = options.primary_cores + options.replica_cores * (index - 1) if index else 0
+        own_cores = cores[first:][:options.replica_cores if index else options.primary_cores]
         command: list[str | Path]
-        command = ["taskset", "-c", f"{4 * index}-{4 * index + core_count - 1}", launcher, "node"]
+        command = ["taskset", "-c", ",".join(map(str, own_cores)), launcher, "node"]
         command += ["--config", directory / "cluster/cluster.yaml", "--node-id", node_id]
         with open(directory / f"{node_id}.log", "w") as log:
             return subprocess.Popen(command, stdout=log, stderr=log).pid
@@ -131,12 +134,13 @@ def measure(options: argparse.Namespace, directory: Path, nodes: list[int]) -> N
             wait_for_replicas()
 
     nodes.extend(map(start_node, range(len(NODE_IDS))))
-    os.sched_setaffinity(0, os.sched_getaffinity(0) - set(range(12)))
+    os.sched_setaffinity(0, cores[options.primary_cores + 2 * options.replica_cores:])
     wait_for_replicas()
     subprocess.run([launcher, "switchover", "--shard", "0", "--to", "s0-a"], capture_output=True)
     command = [launcher, "bench", "--client-config", directory / "cluster/client.json", "--json"]
     command += "--workload single-row --key-skew 0.6 --orders 20000 --warmup 1s".split()
     command += ["--consumers", str(options.consumers), "--duration", f"{options.duration}s"]
+    command += ["--rate", str(options.rate)]
     bench = subprocess.Popen(command, stdout=PIPE, stderr=PIPE, text=True)
     assert bench.stderr is not None
     next(line for line in bench.stderr if "Starting the load" in line)
@@ -157,6 +161,7 @@ def main() -> None:
     parser.add_argument("--pause-share", type=float, default=0.2, help="of each replica's time")
     parser.add_argument("--restart", action="store_true", help="both replicas, without pauses")
     defaults = {"replica-cores": 2, "consumers": 300, "duration": 36, "step": 3, "port": 7300}
+    defaults |= {"primary-cores": 4, "rate": 1458}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
