@@ -183,6 +183,7 @@ public final class AdmittedSubscription implements ServerSubscription {
   }
 
   private @Nullable Delivery pollCursor(int maxBytes, boolean isLowerClass, long nowNs) {
+    long gatePosition = source.getGatePosition();
     Delivery delivery = cursor.poll(maxBytes);
     if (delivery != null) {
       resumeToken = delivery.getResumeToken();
@@ -196,6 +197,9 @@ public final class AdmittedSubscription implements ServerSubscription {
       recordBacklog(nowNs);
     } else {
       hasBacklog = false;
+      if (delivery != null && delivery.getResumeToken().position() >= gatePosition) {
+        backlogStartNs = nowNs;
+      }
     }
     return delivery;
   }
@@ -211,7 +215,10 @@ public final class AdmittedSubscription implements ServerSubscription {
     return heartbeat;
   }
 
-  /** Backlogs that follow each other within the grace period count as one. */
+  /**
+   * Backlogs that follow each other within the grace period count as one, unless the subscriber has
+   * reached the gate between them, as it does after each transaction that exceeds a frame.
+   */
   private void recordBacklog(long nowNs) {
     if (!hasBacklog && nowNs - lastBacklogNs >= BACKLOG_GRACE_NS) {
       backlogStartNs = nowNs;

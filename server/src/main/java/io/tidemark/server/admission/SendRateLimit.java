@@ -10,7 +10,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * the queue has drained. The bottleneck was busy throughout, so the mean rate of that episode is
  * its capacity. From there the limit grows, slowly at first. A delay that this process's stalls
  * explain is no queue. One that stays at a quarter of the rate has another cause, and suspends the
- * limit. See journal/decisions/overload-control.md. It reads no clock. Not thread-safe.
+ * limit. A short one that ends late, as that of a batch job does, lowers the limit only while it
+ * lasts, unless it returns with the former rate. See journal/decisions/overload-control.md. It
+ * reads no clock. Not thread-safe.
  */
 final class SendRateLimit {
   static final long WINDOW_NS = MILLISECONDS.toNanos(100);
@@ -25,6 +27,9 @@ final class SendRateLimit {
 
   /** An episode of up to this many windows can be noise, and costs only the capacity fraction. */
   private static final int MAX_SHORT_EPISODE_WINDOWS = 3;
+
+  /** A delay that returns within this many windows after an episode depends on the rate. */
+  private static final int MAX_RELAPSE_WINDOWS = DelayTarget.MIN_QUEUE_WINDOWS;
 
   private static final int MAX_UNRESPONSIVE_WINDOWS = 15;
 
@@ -73,9 +78,15 @@ final class SendRateLimit {
   private int nextSuspendedWindowCount = MIN_SUSPENDED_WINDOWS;
   private int unusedWindowCount;
   private int growthWindowCount;
+  private long windowNumber;
+  private long episodeEndWindowNumber = Integer.MIN_VALUE;
+
+  /** Whether this episode had a long queue, or began as soon as the last one had ended. */
+  private boolean isRateDependent;
 
   /** Records a window, and returns the limit in bytes per second. */
   double updateLimit(Window window) {
+    windowNumber++;
     boolean hasCatchUp =
         episodeWindowCount > 0
             || suspendedWindowCount > 0
@@ -110,6 +121,7 @@ final class SendRateLimit {
       double measuredRate = Math.max(previousRate, window.sentRate());
       // Live traffic alone can exceed the limit.
       episodeStartRate = window.hasWaited() ? limit : Math.min(limit, measuredRate);
+      isRateDependent = windowNumber - episodeEndWindowNumber <= MAX_RELAPSE_WINDOWS + 1;
       episodeRateSum = 0;
       unresponsiveWindowCount = 0;
       unusedWindowCount = 0;
@@ -123,6 +135,7 @@ final class SendRateLimit {
     limit = clampRate(episodeStartRate * Math.max(MIN_EPISODE_FRACTION, fraction));
     boolean isQueueLong =
         Math.max(window.peerRoundTripNs(), window.consumerRoundTripNs()) >= LONG_QUEUE_NS;
+    isRateDependent |= isQueueLong;
     boolean isAtMinimum = fraction < MIN_EPISODE_FRACTION && window.sentRate() < 1.5 * limit;
     if (isAtMinimum
         && ((!isQueueLong && ++unresponsiveWindowCount >= MAX_UNRESPONSIVE_WINDOWS)
@@ -137,15 +150,19 @@ final class SendRateLimit {
   }
 
   private void finishEpisode(Window window) {
-    double meanRate = (episodeRateSum + window.sentRate()) / (episodeWindowCount + 1);
-    double capacity =
-        episodeWindowCount <= MAX_SHORT_EPISODE_WINDOWS
-            ? episodeStartRate
-            : Math.min(episodeStartRate, meanRate);
-    limit = clampRate(CAPACITY_FRACTION * capacity);
-    growth = INITIAL_GROWTH;
+    boolean isShort = episodeWindowCount <= MAX_SHORT_EPISODE_WINDOWS;
+    if (isShort || isRateDependent) {
+      double meanRate = (episodeRateSum + window.sentRate()) / (episodeWindowCount + 1);
+      double capacity = isShort ? episodeStartRate : Math.min(episodeStartRate, meanRate);
+      limit = clampRate(CAPACITY_FRACTION * capacity);
+      growth = INITIAL_GROWTH;
+      growthWindowCount = 0;
+    } else {
+      // A short queue on a link would have drained sooner, so the mean rate is not its capacity.
+      limit = clampRate(episodeStartRate);
+    }
     episodeWindowCount = 0;
-    growthWindowCount = 0;
+    episodeEndWindowNumber = windowNumber;
     nextSuspendedWindowCount = MIN_SUSPENDED_WINDOWS;
   }
 

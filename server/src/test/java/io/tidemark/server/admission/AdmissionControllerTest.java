@@ -159,6 +159,35 @@ class AdmissionControllerTest {
     assertThat(subscribers).allMatch(subscriber -> subscriber.getLag() < LIVE_LAG);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 2500", "2000, 5000", "2000, 10000"})
+  void gainsOnTheLogBesideRecurringDelaysWithAnotherCause(int delayedMs, int periodMs) {
+    List<Subscriber> subscribers = simulation.addSubscribers(150, "key", 0);
+    simulation.linkRate = 1.5 * 150 * LIVE_RATE;
+    simulation.runSeconds(5);
+    subscribers.forEach(subscriber -> subscriber.creditBytes = 0);
+    simulation.runSeconds(10);
+    int[] timeMs = {0};
+    simulation.stepAction = () -> timeMs[0]++;
+    simulation.foreignDelayNs = () -> timeMs[0] % periodMs < delayedMs ? 15 * MS : MS;
+    subscribers.forEach(subscriber -> subscriber.creditBytes = 256 << 10);
+
+    assertThat(simulation.runSeconds(60).receivedRate()).isGreaterThan(150 * LIVE_RATE);
+  }
+
+  @Test
+  void countsASubscriberOfBulkTransactionsAsLive() {
+    Subscriber subscriber = simulation.addSubscribers(1, "key", 0).get(0);
+    int[] timeMs = {0};
+    simulation.stepAction =
+        () -> {
+          simulation.gatePosition += ++timeMs[0] % 100 == 0 ? 2500 : 0;
+          assertThat(subscriber.subscription.isBehind()).isFalse();
+        };
+    simulation.runSeconds(5);
+    assertThat(subscriber.eventCount).isGreaterThan(49 * 2500);
+  }
+
   @Test
   void ignoresTheDelayOfOneSlowLiveConsumer() {
     simulation.linkRate = 100 * LIVE_RATE;

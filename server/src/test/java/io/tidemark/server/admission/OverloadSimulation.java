@@ -151,6 +151,7 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
   final AdmissionController controller;
   final List<Subscriber> subscribers = new ArrayList<>();
   double linkRate = 1e9;
+  long gatePosition = 100_000_000;
   boolean isPrimary;
   boolean hasPeers = true;
   Runnable stepAction = () -> {};
@@ -163,7 +164,6 @@ final class OverloadSimulation implements EventSource, AdmissionController.Quoru
   private final Map<String, Principal> principalsByName = new HashMap<>();
   private long nowNs;
   private long stallEndNs;
-  private long gatePosition = 100_000_000;
   private long queuedBytes;
   private double linkCreditBytes;
 
