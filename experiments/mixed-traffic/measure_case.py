@@ -6,13 +6,16 @@ Run it in a checkout's root. Arguments that it does not know go to `bench`.
 
 import argparse
 import json
+import math
 import os
 import re
 import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+import urllib.request
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
@@ -52,6 +55,10 @@ def start_cluster(directory: Path, options: argparse.Namespace) -> None:
         run_cluster_command(directory, "start", "--base-port", str(options.base_port))
 
 
+def list_gateway_ports(options: argparse.Namespace) -> list[int]:
+    return [options.base_port + 20 + 2 * index for index in range(options.gateways)]
+
+
 def list_nodes(status: Any) -> list[dict[str, Any]]:
     if isinstance(status, dict) and "mysql_pid" in status:
         return [status]
@@ -69,6 +76,18 @@ def read_thread_times(roles_by_pid: dict[int, str]) -> Counter[tuple[str, str]]:
                 name = re.sub(r"\d+|tidemark-", "", (thread / "comm").read_text().strip())
                 times_ns[role, name] += int((thread / "schedstat").read_text().split()[0])
     return times_ns
+
+
+def sample_gauges(url: str, api_key: str, samples: list[str], end: threading.Event) -> None:
+    """Appends a server's subscription count every 3 s, with its rate limit in MB/s if any."""
+    request = urllib.request.Request(f"{url}/metrics",
+                                     headers={"Authorization": f"Bearer {api_key}"})
+    while not end.wait(3):
+        with suppress(OSError), urllib.request.urlopen(request, timeout=2) as response:
+            gauges = dict(re.findall(r"(?m)^tidemark_(\w+) (\S+)$", response.read().decode()))
+            limit_mb = float(gauges["admission_rate_limit_bytes"]) / 1e6
+            suffix = "" if math.isinf(limit_mb) else f"@{limit_mb:.0f}"
+            samples.append(f"{float(gauges['binary_subscriptions']):.0f}{suffix}")
 
 
 def print_report(report: dict[str, Any], cores: dict[tuple[str, str], float]) -> None:
@@ -101,9 +120,19 @@ def run_bench(directory: Path, options: argparse.Namespace, bench_arguments: lis
              *bench_arguments], stdout=subprocess.PIPE, stderr=errors)
     roles_by_pid = {bench.pid: "bench"} | {gateway.pid: "gateways" for gateway in gateways}
     for node in nodes:
-        roles_by_pid |= {node["pid"]: node["role"], node["mysql_pid"]: f"{node['role']}-mysql"}
+        roles_by_pid[node["pid"]] = f"{node['role']}-{node['id']}"
+        roles_by_pid[node["mysql_pid"]] = f"{node['role']}-mysql"
     while "Starting the load" not in log.read_text() and bench.poll() is None:
         time.sleep(0.1)
+    config = json.loads((directory / "client.json").read_text())
+    replica_ids = {node["id"] for node in nodes if node["role"] == "replica"}
+    urls = [f"http://127.0.0.1:{port + 1}" for port in list_gateway_ports(options)] or [
+        node["http_url"] for node in config["shards"][0]["nodes"] if node["id"] in replica_ids]
+    samples_by_url: dict[str, list[str]] = {url: [] for url in urls}
+    end = threading.Event()
+    for url, samples in samples_by_url.items():
+        threading.Thread(target=sample_gauges, args=(url, config["api_key"], samples, end),
+                         daemon=True).start()
     time.sleep(options.warmup_s)
     print("Measuring", roles_by_pid, file=sys.stderr, flush=True)
     start_times_ns = read_thread_times(roles_by_pid)
@@ -114,13 +143,16 @@ def run_bench(directory: Path, options: argparse.Namespace, bench_arguments: lis
                 os.kill(pid, signal.SIGKILL)
     time.sleep(options.duration_s - (options.kill_primary_s or 0))
     used_ns = read_thread_times(roles_by_pid) - start_times_ns
+    end.set()
+    for samples in samples_by_url.values():
+        print("subscriptions@limit", *samples)
     if options.kill_primary_s is not None:
         run_cluster_command(directory, "start", "--base-port", str(options.base_port))
     output = bench.communicate()[0]
     if bench.returncode:
         print(log.read_text()[-400:])
     cores = {key: time_ns / 1e9 / options.duration_s for key, time_ns in used_ns.items()}
-    print_report(json.loads(output), cores)
+    print_report(json.loads(output.splitlines()[-1]), cores)
 
 
 def main() -> None:
@@ -131,11 +163,11 @@ def main() -> None:
         try:
             start_cluster(directory, options)
             config = json.loads((directory / "client.json").read_text())
-            addresses = [f"127.0.0.1:{options.base_port + 20 + 2 * index}"
-                         for index in range(options.gateways)]
-            for address in addresses:
+            ports = list_gateway_ports(options)
+            addresses = [f"127.0.0.1:{port}" for port in ports]
+            for address, port in zip(addresses, ports):
                 gateways.append(subprocess.Popen(
-                    [TIDEMARK, "gateway", "--listen", address,
+                    [TIDEMARK, "gateway", "--listen", address, "--http-port", str(port + 1),
                      "--client-config", str(directory / "client.json")],
                     env={"TIDEMARK_NODE_JAVA_OPTS": "-Xmx2g", **os.environ},
                     stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
