@@ -205,15 +205,14 @@ public final class AdmissionController implements AutoCloseable {
       if (catchUpRoundTripNs != DelayTarget.NO_SAMPLE) {
         consumerRoundTripNs = Math.min(consumerRoundTripNs, catchUpRoundTripNs);
       }
-      double catchUpRate = catchUpEventBytes.sumThenReset() / seconds;
       var window =
           new SendRateLimit.Window(
               (grantTimeBytes - windowStartBytes) / seconds,
-              catchUpRate,
+              catchUpEventBytes.sumThenReset() / seconds,
               scheduler.pollWaited(),
               Math.max(DelayTarget.NO_SAMPLE, quorum.getPeerRoundTripNs()),
               consumerRoundTripNs,
-              stallMeter.finishWindow(catchUpRate > 0 || scheduler.isLimited()));
+              stallMeter.finishWindow(grantTimeBytes > windowStartBytes || scheduler.isLimited()));
       windowStartNs = grantTimeNs;
       windowStartBytes = grantTimeBytes;
       scheduler.setRateLimit(rateLimit.updateLimit(window));

@@ -48,6 +48,11 @@ final class SendRateLimit {
   private static final double MAX_CAUTIOUS_GROWTH = 0.03;
   private static final int CAUTIOUS_WINDOWS = 30;
 
+  // On a machine that stalls in so many consecutive windows, the rate of an episode is not the
+  // link's capacity. One garbage collection counts in two.
+  private static final long MIN_STALL_NS = MILLISECONDS.toNanos(10);
+  private static final int STARVED_WINDOWS = 5;
+
   /**
    * The measurements of {@link #WINDOW_NS}. A round trip can be {@link DelayTarget#NO_SAMPLE}.
    *
@@ -78,6 +83,7 @@ final class SendRateLimit {
   private int nextSuspendedWindowCount = MIN_SUSPENDED_WINDOWS;
   private int unusedWindowCount;
   private int growthWindowCount;
+  private int stalledWindowCount;
   private long windowNumber;
   private long episodeEndWindowNumber = Integer.MIN_VALUE;
 
@@ -87,6 +93,7 @@ final class SendRateLimit {
   /** Records a window, and returns the limit in bytes per second. */
   double updateLimit(Window window) {
     windowNumber++;
+    stalledWindowCount = window.stallNs() >= MIN_STALL_NS ? stalledWindowCount + 1 : 0;
     boolean hasCatchUp =
         episodeWindowCount > 0
             || suspendedWindowCount > 0
@@ -108,7 +115,7 @@ final class SendRateLimit {
       limit = ++unusedWindowCount < MAX_UNUSED_WINDOWS ? limit : UNLIMITED;
     } else if (delayedWindowCount == 0) {
       unusedWindowCount = 0;
-      limit *= 1 + growth;
+      limit *= 1 + (stalledWindowCount >= STARVED_WINDOWS ? MAX_GROWTH : growth);
       double maxGrowth = ++growthWindowCount < CAUTIOUS_WINDOWS ? MAX_CAUTIOUS_GROWTH : MAX_GROWTH;
       growth = Math.min(maxGrowth, growth * GROWTH_ACCELERATION);
     }

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
  * timer's thread.
  */
 final class StallMeter {
-  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final LongSupplier clockNs;
   private final AdmissionController.Timer timer;
@@ -28,7 +28,7 @@ final class StallMeter {
    * Returns the longest stall of the last two windows, because a round trip is reported after the
    * stall that it met.
    *
-   * @param measuresNextWindow false if nothing depends on the result, which saves the wake-ups
+   * @param measuresNextWindow false while nothing is sent, which saves an idle process the wake-ups
    */
   long finishWindow(boolean measuresNextWindow) {
     long stallNs = Math.max(maxStallNs, previousMaxStallNs);

@@ -131,6 +131,7 @@ class AdmissionControllerTest {
     List<Subscriber> live = simulation.addSubscribers(150, "key", 0);
     simulation.runSeconds(5);
     simulation.stallRandomly(30);
+    simulation.runSeconds(1);
     // Its credit allows little more than the rate of the log, like that of a starved consumer.
     simulation.addSubscribers(1, "key", FAR_BEHIND).get(0).creditBytes = 2 << 10;
 
@@ -138,6 +139,22 @@ class AdmissionControllerTest {
       simulation.runSeconds(1);
       assertThat(live).allMatch(subscriber -> subscriber.getLag() < 300);
     }
+  }
+
+  @Test
+  void limitGrowsQuicklyWhileTheMachineKeepsStalling() {
+    simulation.linkRate = 20 * LIVE_RATE;
+    simulation.runSeconds(2);
+    simulation.addSubscribers(20, "key", FAR_BEHIND);
+    simulation.runSeconds(20);
+    simulation.linkRate = 10 * LIVE_RATE;
+    simulation.runSeconds(2);
+
+    simulation.linkRate = 1000 * LIVE_RATE;
+    simulation.stallRandomly(30);
+    simulation.runSeconds(2);
+
+    assertThat(simulation.controller.scheduler.getRateLimit()).isGreaterThan(100 * LIVE_RATE);
   }
 
   @Test
