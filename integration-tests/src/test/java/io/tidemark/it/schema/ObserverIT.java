@@ -1,5 +1,11 @@
 package io.tidemark.it.schema;
 
+import io.tidemark.client.ClientOptions;
+import java.time.Duration;
+
+import java.net.http.HttpRequest;
+import java.net.URI;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,7 +59,7 @@ class ObserverIT {
   @BeforeAll
   static void addObserver() throws Exception {
     cluster =
-        TestCluster.builder()
+        TestCluster.builder().clientTls().setting("repair.table_interval", "2s")
             .setting("consensus.segment_bytes", "256KiB")
             .setting("consensus.retention_bytes", "2MiB")
             .start();
@@ -143,11 +149,40 @@ class ObserverIT {
   }
 
   @Test
+  @Order(2)
+  void acceptsAServiceKeyUntilItIsRevoked() throws Exception {
+    String apiKey = repairs.runCommand("keys", "create", "reader", "--table=" + TABLE).assertSuccess().stdout().strip();
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(admin.getNode(OBSERVER_ID).httpUrl() + "/v1/status")).header("Authorization", "Bearer " + apiKey);
+    cluster.waitUntil("the observer accepts the key", () -> cluster.sendHttpRequest(request).statusCode() == 200);
+
+    repairs.runCommand("keys", "revoke", "reader").assertSuccess();
+
+    cluster.waitUntil("the observer refuses the key", () -> cluster.sendHttpRequest(request).statusCode() == 401);
+  }
+
+  @Test
+  @Order(2)
+  void liftsAQuarantineWithALoggedCauseWithoutAClone() throws Exception {
+    long mysqlPid = getObserverStatus().mysqlPid();
+    cluster.executeSql(0, "CREATE TABLE shop.carts (id INT PRIMARY KEY)",
+        "CREATE TABLE shop.entries (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES carts (id) ON DELETE CASCADE)",
+        "INSERT INTO shop.carts VALUES (1)", "XA START 'x'", "DELETE FROM shop.carts", "XA END 'x'", "XA PREPARE 'x'",
+        "SET foreign_key_checks = 0", "INSERT INTO shop.entries VALUES (1)", "XA COMMIT 'x'");
+    waitUntilObserverIsCurrent();
+
+    waitUntilObserverIsEqual();
+
+    assertThat(Files.readString(cluster.getLogFile(OBSERVER_ID))).contains("INEXACT_TRANSACTION", "Lifted the quarantine");
+    assertThat(cluster.queryRows(getObserverStatus(), "SELECT id FROM shop.entries")).containsExactly("1");
+    assertThat(getObserverStatus().mysqlPid()).isEqualTo(mysqlPid);
+  }
+
+  @Test
   @Order(3)
   void isNoWitnessForAWrongPrimary() throws Exception {
     // The primary and the observer lack a saved row, which both replicas have.
-    damageObserver("DELETE FROM shop.orders WHERE id = 2");
     repairs.damagePrimary("DELETE FROM shop.orders WHERE id = 2");
+    damageObserver("DELETE FROM shop.orders WHERE id = 2");
     assertThat(repairs.runCommand("check").stdout()).contains(TABLE);
     repairs.waitUntilUndecided(TABLE);
 
@@ -156,6 +191,11 @@ class ObserverIT {
         () -> getObserverStatus().quarantinedTables().contains(TABLE));
     assertThat(repairs.runCommand("check").stdout()).contains(TABLE);
     assertThat(getObserverStatus().quarantinedTables()).containsExactly(TABLE);
+    Token token = repairs.getToken();
+    
+    try (TidemarkClient reader = connectToObserver(Duration.ofSeconds(3))) {
+ assertThatThrownBy(() -> reader.readRow(token, TABLE, Key.of(2))).isInstanceOfSatisfying(TidemarkException.class, error -> assertThat(error.isRetryable()).isTrue());
+    }
 
     long mysqlPid = getObserverStatus().mysqlPid();
     repairs.repairTable(TABLE, cluster.getReplicas(0).get(0).id());
@@ -173,7 +213,7 @@ class ObserverIT {
     Token token = repairs.getToken();
     damageObserver("UPDATE shop.orders SET status = 'wrong' WHERE id = 1");
 
-    assertThat(repairs.runCommand("check").stdout()).contains("differ between node " + OBSERVER_ID);
+    cluster.waitUntil("the background comparison has requested a clone", () -> Files.readString(cluster.getLogFile(OBSERVER_ID)).contains("needs a clone of the primary"));
 
     waitUntilObserverIsEqual();
     assertThat(readStatus(1)).isEqualTo("new");
@@ -287,8 +327,18 @@ class ObserverIT {
 
   /** Returns the order's status from the observer, with a token that covers all commits. */
   private static String readStatus(int orderId) throws Exception {
-    ClientConfig config = admin.getConfig();
+    Token token = waitUntilObserverIsCurrent();
+    try (TidemarkClient reader = connectToObserver(TestCluster.TIMEOUT)) {
+ return reader.readRow(token, TABLE, Key.of(orderId)).getString("status");
+    }
+  }
+
+  private static TidemarkClient connectToObserver(Duration requestTimeout) {
     var shard = new ClientConfig.Shard(0, List.of(admin.getNode(OBSERVER_ID)));
+    return TidemarkClient.connect(new ClientConfig(admin.getConfig().apiKey(), null, null, admin.getConfig().caCertificate(), List.of(shard), List.of()).withFixedAddresses(), ClientOptions.DEFAULTS.withRequestTimeout(requestTimeout));
+  }
+
+  private static Token waitUntilObserverIsCurrent() throws Exception {
     Token token = repairs.getToken();
     cluster.waitUntil(
         "the observer has applied the log",
@@ -297,18 +347,12 @@ class ObserverIT {
           return status.role().isServing()
               && Objects.requireNonNullElse(status.visiblePosition(), -1L) >= token.position();
         });
-    try (TidemarkClient reader =
-        TidemarkClient.connect(
-            new ClientConfig(
-                    config.apiKey(), null, null, config.caCertificate(), List.of(shard), List.of())
-                .withFixedAddresses())) {
-      return reader.readRow(token, TABLE, Key.of(orderId)).getString("status");
-    }
+    return token;
   }
 
   private static void damageObserver(String sql) throws Exception {
-    readStatus(1);
-    repairs.damageCopy(getObserverStatus(), sql);
+    waitUntilObserverIsCurrent();
+ repairs.damageCopy(getObserverStatus(), sql);
   }
 
   private static void waitUntilObserverIsEqual() throws Exception {
