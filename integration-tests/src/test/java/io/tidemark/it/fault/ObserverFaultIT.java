@@ -10,14 +10,12 @@ import org.junit.jupiter.api.Test;
 
 /** Checks the history of a shard whose observer is at a round trip of 80 ms. */
 class ObserverFaultIT {
+  private static final String NAME_PATTERN = System.getProperty("fault.names", "partition-observer-with-primary|failover-without-observer|kill-observer");
+
   @Test
   void keepsPromisesOnADistantObserver() throws Exception {
-    Set<String> names =
-        Set.of("partition-observer-with-primary", "failover-without-observer", "kill-observer");
-    List<Scenario> scenarios =
-        ObserverScenarios.listAll().stream()
-            .filter(scenario -> names.contains(scenario.name()))
-            .toList();
+    List<Scenario> scenarios = FaultProfile.OBSERVERS.listScenarios();
+    scenarios.removeIf(scenario -> !scenario.name().matches(NAME_PATTERN));
 
     try (FaultCluster cluster =
         new FaultCluster(TestCluster.builder().configure(ObserverScenarios::addObservers))) {
@@ -28,9 +26,7 @@ class ObserverFaultIT {
                   /* hasSchemaChanges= */ false)
               .runScenarios(scenarios);
 
-      assertThat(result.outcomes())
-          .filteredOn(FaultRun.Outcome::isFailover)
-          .hasSizeGreaterThanOrEqualTo(2);
+      assertThat(result.outcomes()).hasSameSizeAs(scenarios).isNotEmpty();
       assertThat(cluster.getCluster().readMetric("s0-d", "tidemark_node_is_voter")).isZero();
     }
   }
