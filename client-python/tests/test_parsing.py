@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 
 from tidemark import ShardFailedError
-from tidemark._config import load_config
+from tidemark._config import load_config, parse_shards
 from tidemark._stream import split_lines
 
 URL = "http://127.0.0.1:7101"
@@ -30,6 +30,12 @@ class ParsingTest(unittest.TestCase):
             offsets = [0, *sorted(generator.choices(range(len(content)), k=8)), len(content)]
             chunks = [content[start:end] for start, end in zip(offsets, offsets[1:])]
             self.assertEqual(list(split_lines(chunks)), lines, f"seed {seed}")
+
+    def test_shard_of_the_topology_includes_its_observers(self) -> None:
+        for observers in ([], [{"id": "s0-d", "http_url": URL + "1"}]):
+            nodes = parse_shards([{**SHARD, "observers": observers}])[0]
+            expected_urls = [URL] + [observer["http_url"] for observer in observers]
+            self.assertEqual([node.url for node in nodes], expected_urls)
 
     def test_config_accepts_byte_order_marks(self) -> None:
         for encoding in ("utf-8", "utf-8-sig", "utf-16"):

@@ -120,6 +120,7 @@ tests:
       - {series: 'tidemark_failover_expected_seconds{shard="0",node="a"}', values: Inf Inf Inf}
       - {series: 'tidemark_failover_expected_seconds{shard="1",node="b"}', values: Inf Inf Inf}
       - {series: 'up{job="tidemark",shard="1",node="c"}', values: 0x2}
+      - {series: 'up{job="tidemark",shard="0",node="d",is_voter="false"}', values: 0x2}
     promql_expr_test:
       - expr: count by (shard) (ALERTS{alertname="TidemarkFailoverImpossible",alertstate="firing"})
         eval_time: 30s

@@ -1,5 +1,7 @@
 package io.tidemark.server.repair;
 
+import io.tidemark.protocol.NodeRole;
+
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
@@ -43,7 +45,9 @@ final class ObserverRepair {
 
   /** Runs one round for the tables that are due, and returns the time until the next call. */
   Duration runStep() throws IOException, InterruptedException {
-    if (observer.context().listReplicaIds().isEmpty()) {
+    boolean hasMarks = observer.context().observers().findLiveObserver(observerId)
+        .filter(peer -> peer.role() == NodeRole.REPLICA && peer.state().quarantineRank() > 0).isPresent();
+    if (!hasMarks) {
       return POLL_INTERVAL;
     }
     MarkRequest.Marks marks = observer.readMarks(observerId);
