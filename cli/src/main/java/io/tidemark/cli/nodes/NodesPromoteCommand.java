@@ -111,7 +111,7 @@ final class NodesPromoteCommand extends BaseCommand {
     if (directory.hasBundles()) {
       printInstructions(directory, promoted, observer);
     } else {
-      startVoters(LocalCluster.open(directory.path()), promoted, status);
+      startVoters(LocalCluster.open(directory.path()), promoted);
     }
   }
 
@@ -190,20 +190,16 @@ final class NodesPromoteCommand extends BaseCommand {
     return shard.removeObserver(observer.id()).withVoters(voters).checkZones();
   }
 
-  private void startVoters(LocalCluster cluster, ShardSpec shard, NodeStatus observer)
-      throws IOException, InterruptedException {
+  private void startVoters(LocalCluster cluster, ShardSpec shard) throws IOException, InterruptedException {
     for (NodeSpec voter : shard.nodes()) {
       cluster.startNode(voter.id());
     }
     AdminClient client = cluster.getAdminClient();
-    boolean hasMarks = observer.needsClone() || !observer.quarantinedTables().isEmpty();
-    if (hasMarks) {
-      printProgress("The observer has quarantined tables, so the shard waits for force-promote.");
-    } else if (!Polling.waitUntil(timeout, () -> client.findPrimary(shard.shard()).isPresent())) {
-      throw new CommandException(
-          "shard %d has no primary yet; its nodes keep running:\n%s"
-              .formatted(
-                  shard.shard(), StatusReport.formatTable(client.fetchStatuses(shard.shard()))));
+    Polling.Condition hasEnded = () -> client.fetchStatuses(shard.shard()).stream()
+        .anyMatch(node -> node.role() == NodeRole.PRIMARY || (node.role().isServing() && (node.needsClone() || !node.quarantinedTables().isEmpty())));
+    Polling.waitUntil(timeout, hasEnded);
+    if (client.findPrimary(shard.shard()).isEmpty()) {
+      throw new CommandException("shard %d has no primary yet, and its nodes keep running. With quarantined tables it waits for force-promote:\n%s".formatted(shard.shard(), StatusReport.formatTable(client.fetchStatuses(shard.shard()))));
     }
     printResult(StatusReport.formatTable(client.fetchStatusesWithObservers(shard.shard())));
   }

@@ -166,7 +166,7 @@ class ObserverIT {
     long mysqlPid = getObserverStatus().mysqlPid();
     cluster.executeSql(0, "CREATE TABLE shop.carts (id INT PRIMARY KEY)",
         "CREATE TABLE shop.entries (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES carts (id) ON DELETE CASCADE)",
-        "INSERT INTO shop.carts VALUES (1)", "XA START 'x'", "DELETE FROM shop.carts", "XA END 'x'", "XA PREPARE 'x'",
+        "INSERT INTO shop.carts VALUES (1)", "SET transaction_isolation = 'READ-COMMITTED'", "XA START 'x'", "DELETE FROM shop.carts WHERE id = 1", "XA END 'x'", "XA PREPARE 'x'",
         "SET foreign_key_checks = 0", "INSERT INTO shop.entries VALUES (1)", "XA COMMIT 'x'");
     waitUntilObserverIsCurrent();
 
