@@ -211,11 +211,12 @@ public record ClusterDirectory(Path path) {
               next.listAllNodes().stream()
                   .filter(
                       node ->
-                          previous.listAllNodes().stream()
+                          config.getMachines().stream()
                               .noneMatch(
                                   other ->
-                                      other.id().equals(node.id())
-                                          && other.generation() == node.generation()))
+                                      other.getMachineId().equals(node.getMachineId())
+                                          && other.getCertificateGeneration()
+                                              == node.getCertificateGeneration()))
                   .toList();
           boolean canIssue = CertificateAuthority.isTrusted(config.credentialsDirectory());
           for (NodeSpec node : canIssue ? List.<NodeSpec>of() : newNodes) {
@@ -226,6 +227,23 @@ public record ClusterDirectory(Path path) {
             issueCertificates(CertificateAuthority.load(config.credentialsDirectory()), newNodes);
           }
           saveConfig(config.withShard(next));
+        });
+  }
+
+  /** Adds {@code spares} like {@link #changeShard}. */
+  public <E extends Exception> void addSpares(List<NodeSpec> spares, DirectoryLock.Action<E> step)
+      throws IOException, E {
+    changeFiles(
+        () -> {
+          ClusterConfig previous = loadConfig();
+          ClusterConfig config =
+              previous.withSpares(
+                  Stream.concat(previous.spares().stream(), spares.stream()).toList());
+          config.checkValid(getConfigFile());
+          CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
+          step.run();
+          issueCertificates(authority, spares);
+          saveConfig(config);
         });
   }
 
@@ -283,8 +301,8 @@ public record ClusterDirectory(Path path) {
   private void writeClientConfigAndBundles() throws IOException {
     ClusterConfig config = loadConfig();
     if (hasBundles()) {
-      for (NodeSpec node : config.getNodes()) {
-        writeBundle(config, node.id());
+      for (NodeSpec node : config.getMachines()) {
+        writeBundle(config, node.getMachineId());
       }
     }
     // This is last, so that it tells whether the bundles are current.

@@ -39,6 +39,12 @@ final class ClusterStartCommand extends LocalClusterCommand {
   private @Nullable Integer gatewayCount;
 
   @Option(
+      names = "--spares",
+      paramLabel = "N",
+      description = "Add spare machines until there are N, to which 'nodes move' moves voters.")
+  private int spareCount;
+
+  @Option(
       names = "--timeout",
       paramLabel = "DURATION",
       description = "How long to wait for the primaries. Default: 2m, plus 10s per shard.")
@@ -49,6 +55,9 @@ final class ClusterStartCommand extends LocalClusterCommand {
     checkUsage(
         gatewayCount == null || (gatewayCount >= 0 && gatewayCount <= LocalGateways.MAX_COUNT),
         "--gateways must be between 0 and " + LocalGateways.MAX_COUNT);
+    checkUsage(
+        spareCount >= 0 && spareCount <= LocalSpares.MAX_COUNT,
+        "--spares must be between 0 and " + LocalSpares.MAX_COUNT);
     ClusterDirectory directory = new ClusterDirectory(dataDirectory);
     if (directory.isInitialized()) {
       ClusterConfig config = directory.loadConfig();
@@ -65,6 +74,7 @@ final class ClusterStartCommand extends LocalClusterCommand {
     } else {
       cluster.start(timeout);
     }
+    new LocalSpares(directory).raiseCount(spareCount);
     LocalGateways gateways = new LocalGateways(cluster);
     if (gatewayCount != null) {
       gateways.setCount(gatewayCount);

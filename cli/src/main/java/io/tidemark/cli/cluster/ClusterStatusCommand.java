@@ -5,6 +5,7 @@ import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.admin.GatewayStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -20,7 +21,10 @@ final class ClusterStatusCommand extends LocalClusterCommand {
     List<GatewayStatus> gateways = new LocalGateways(cluster).getStatuses();
     printResult(
         isJson
-            ? StatusReport.formatJson(statuses, gateways)
+            ? StatusReport.formatJson(
+                statuses,
+                gateways,
+                Map.of("spares", new LocalSpares(cluster.getDirectory()).getStatuses()))
             : StatusReport.formatTables(statuses, gateways));
   }
 }

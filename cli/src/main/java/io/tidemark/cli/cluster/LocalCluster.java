@@ -2,7 +2,6 @@ package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.support.CommandException;
 import io.tidemark.cli.support.Polling;
-import io.tidemark.client.ClientConfig;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.control.MysqlInstallation;
 import io.tidemark.mysql.control.MysqlLocator;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +56,7 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterDirectory directory;
   private final Path markerDirectory;
   private final boolean isTemporary;
+  private final Map<String, String> machineIdsByNode;
   private final AdminClient adminClient;
   private volatile List<String> nodeJavaOptions = List.of();
   private volatile Map<String, String> nodeEnvironment = Map.of();
@@ -73,6 +74,8 @@ public final class LocalCluster implements AutoCloseable {
     this.isTemporary = isTemporary;
     ClusterConfig config = directory.loadConfig();
     this.markerDirectory = config.markerDirectory();
+    machineIdsByNode =
+        config.getNodes().stream().collect(Collectors.toMap(NodeSpec::id, NodeSpec::getMachineId));
     this.adminClient = new AdminClient(config.createClientConfig());
   }
 
@@ -196,12 +199,13 @@ public final class LocalCluster implements AutoCloseable {
   public void start(Duration timeout) throws IOException, InterruptedException {
     directory.writeDerivedFiles();
     List<LocalNode> startedNodes = startProcesses(directory.loadConfig().getNodes());
+    startProcesses(directory.loadConfig().spares());
     new StartupWaiter(adminClient, startedNodes).waitUntilReady(timeout);
   }
 
   /** Starts the process of one node unless it has one. Does not wait for the node to serve. */
   public void startNode(String nodeId) throws IOException, InterruptedException {
-    startProcesses(List.of(directory.loadConfig().getNode(nodeId)));
+    startProcesses(List.of(directory.loadConfig().getMachine(nodeId)));
   }
 
   /** Waits until a node whose process was started serves, and fails if that process exits. */
@@ -413,15 +417,15 @@ public final class LocalCluster implements AutoCloseable {
     String[] pidFileNames =
         Objects.requireNonNullElse(directory.path().resolve("run").toFile().list(), new String[0]);
     return Stream.concat(
-            adminClient.getNodes().stream().map(ClientConfig.Node::id),
+            machineIdsByNode.values().stream(),
             Stream.of(pidFileNames)
-                .filter(name -> name.matches("s\\d+-[a-z]\\.pid"))
+                .filter(name -> name.matches("(s\\d+-[a-z]|spare-\\d+)\\.pid"))
                 .map(name -> name.replace(".pid", "")))
         .distinct()
         .toList();
   }
 
   private LocalNode getNode(String nodeId) {
-    return new LocalNode(directory, nodeId);
+    return new LocalNode(directory, machineIdsByNode.getOrDefault(nodeId, nodeId));
   }
 }

@@ -53,7 +53,9 @@ public record ObserverLayout(ShardSpec shard, List<NodeSpec> existingNodes) {
     int shardPort =
         shard.nodes().stream().mapToInt(node -> node.ports().mysql()).min().orElseThrow();
     return IntStream.concat(
-            IntStream.of(shardPort + LocalCluster.PORTS_PER_SHARD - PORT_COUNT),
+            // After a move, the lowest port no longer tells where the shard's range ends.
+            IntStream.of(shardPort + LocalCluster.PORTS_PER_SHARD - PORT_COUNT)
+                .filter(port -> shard.nodes().stream().allMatch(node -> node.machine() == null)),
             IntStream.iterate(
                 Collections.min(usedPorts) - PORT_COUNT,
                 port -> port >= MIN_PORT,
@@ -68,6 +70,28 @@ public record ObserverLayout(ShardSpec shard, List<NodeSpec> existingNodes) {
             () -> new CommandException("found no free ports for an observer; pass --base-port"));
   }
 
+  /** Returns {@code node}, a result of this class, as a spare with an unused name. */
+  public NodeSpec toSpare(NodeSpec node) {
+    int number =
+        existingNodes.stream()
+                .map(NodeSpec::getMachineId)
+                .filter(id -> id.matches("spare-[0-9]{1,9}"))
+                .mapToInt(id -> Integer.parseInt(id.substring(id.indexOf('-') + 1)))
+                .max()
+                .orElse(0)
+            + 1;
+    String id = "spare-" + number;
+    return new NodeSpec(
+            id,
+            NodeSpec.NO_SHARD,
+            node.host(),
+            node.bindHost(),
+            node.ports(),
+            node.dataDirectory().resolveSibling(id),
+            Map.of())
+        .withZone(node.zone());
+  }
+
   private NodeSpec createNode(Machine machine, String bindHost, Ports ports) {
     Path siblingDirectory = shard.nodes().get(0).dataDirectory();
     // A voter keeps the directory of the observer from which it was promoted.
@@ -79,7 +103,7 @@ public record ObserverLayout(ShardSpec shard, List<NodeSpec> existingNodes) {
                     existingNodes.stream()
                         .noneMatch(
                             node ->
-                                node.id().equals(candidate)
+                                node.getMachineId().equals(candidate)
                                     || node.dataDirectory().endsWith(candidate)))
             .findFirst()
             .orElseThrow();

@@ -63,6 +63,8 @@ final class StartupWaiter {
             .filter(status -> status.role().isServing())
             .map(NodeStatus::id)
             .collect(Collectors.toSet());
-    return startedNodes.stream().allMatch(node -> servingIds.contains(node.id()));
+    return startedNodes.stream()
+        .allMatch(
+            node -> servingIds.contains(node.directory().loadConfig().getMachine(node.id()).id()));
   }
 }

@@ -131,29 +131,33 @@ final class NodesAddCommand extends BaseCommand {
                         && machine.equals(new Machine(node.host(), node.zone())))
             .findFirst()
             .orElseGet(() -> parseArgument(() -> createObserver(directory, topology, machine)));
+    parseArgument(() -> addTo(config.shards().get(shard), observer));
+    registerObserver(directory, changes, observer);
+    return observer;
+  }
+
+  /** Adds {@code observer} to the topology, and then to the directory. Idempotent. */
+  static void registerObserver(
+      ClusterDirectory directory, TopologyChanges changes, NodeSpec observer)
+      throws IOException, InterruptedException {
     directory.changeShard(
-        shard,
-        spec -> parseArgument(() -> addTo(spec, observer)),
+        observer.shard(),
+        spec -> addTo(spec, observer),
         () ->
             changes.changeTopology(
                 current -> {
-                  Topology.Shard known = current.shards().get(shard);
+                  Topology.Shard known = current.shards().get(observer.shard());
+                  List<NodeSpec> observers = addTo(known.toShardSpec(), observer).observers();
                   return current.withShard(
-                      known.withObservers(
-                          parseArgument(() -> addTo(known.toShardSpec(), observer))
-                              .observers()
-                              .stream()
-                              .map(TopologyNode::of)
-                              .toList()));
+                      known.withObservers(observers.stream().map(TopologyNode::of).toList()));
                 }));
-    return observer;
   }
 
   private NodeSpec createObserver(ClusterDirectory directory, Topology topology, Machine machine) {
     ClusterConfig config = directory.loadConfig();
     List<NodeSpec> nodes =
         Stream.concat(
-                config.getNodes().stream(),
+                config.getMachines().stream(),
                 topology.listNodes().stream().map(node -> node.toNodeSpec(shard)))
             .toList();
     var layout = new ObserverLayout(config.shards().get(shard), nodes);
@@ -163,6 +167,14 @@ final class NodesAddCommand extends BaseCommand {
   }
 
   private static ShardSpec addTo(ShardSpec spec, NodeSpec observer) {
+    // A move can have made it a voter since an interrupted command added it.
+    if (spec.listAllNodes().stream()
+        .anyMatch(
+            node ->
+                node.getMachineId().equals(observer.id())
+                    && node.getBinaryAddress().equals(observer.getBinaryAddress()))) {
+      return spec;
+    }
     return spec.withObservers(
         Stream.concat(spec.observers().stream(), Stream.of(observer)).distinct().toList());
   }

@@ -5,7 +5,13 @@ import picocli.CommandLine.Command;
 /** The parent of the commands that change a shard's machines. Stateless. */
 @Command(
     name = "nodes",
-    description = "Add, remove and promote observers, the copies that do not vote.",
+    description =
+        "Move voters, and add, remove and promote observers, the copies that do not vote.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {NodesAddCommand.class, NodesRemoveCommand.class, NodesPromoteCommand.class})
+    subcommands = {
+      NodesAddCommand.class,
+      NodesRemoveCommand.class,
+      NodesMoveCommand.class,
+      NodesPromoteCommand.class
+    })
 public final class NodesCommand {}

@@ -190,16 +190,26 @@ final class NodesPromoteCommand extends BaseCommand {
     return shard.removeObserver(observer.id()).withVoters(voters).checkZones();
   }
 
-  private void startVoters(LocalCluster cluster, ShardSpec shard) throws IOException, InterruptedException {
+  private void startVoters(LocalCluster cluster, ShardSpec shard)
+      throws IOException, InterruptedException {
     for (NodeSpec voter : shard.nodes()) {
       cluster.startNode(voter.id());
     }
     AdminClient client = cluster.getAdminClient();
-    Polling.Condition hasEnded = () -> client.fetchStatuses(shard.shard()).stream()
-        .anyMatch(node -> node.role() == NodeRole.PRIMARY || (node.role().isServing() && (node.needsClone() || !node.quarantinedTables().isEmpty())));
+    Polling.Condition hasEnded =
+        () ->
+            client.fetchStatuses(shard.shard()).stream()
+                .anyMatch(
+                    node ->
+                        node.role() == NodeRole.PRIMARY
+                            || (node.role().isServing()
+                                && (node.needsClone() || !node.quarantinedTables().isEmpty())));
     Polling.waitUntil(timeout, hasEnded);
     if (client.findPrimary(shard.shard()).isEmpty()) {
-      throw new CommandException("shard %d has no primary yet, and its nodes keep running. With quarantined tables it waits for force-promote:\n%s".formatted(shard.shard(), StatusReport.formatTable(client.fetchStatuses(shard.shard()))));
+      throw new CommandException(
+          "shard %d has no primary yet, and its nodes keep running. With quarantined tables it waits for force-promote:\n%s"
+              .formatted(
+                  shard.shard(), StatusReport.formatTable(client.fetchStatuses(shard.shard()))));
     }
     printResult(StatusReport.formatTable(client.fetchStatusesWithObservers(shard.shard())));
   }

@@ -47,7 +47,7 @@ final class NodesRemoveCommand extends BaseCommand {
             .orElseThrow(() -> new CommandException("the cluster has no node '" + nodeId + "'"));
     if (shard.isVoter(nodeId)) {
       throw new CommandException(
-          "node %s is a voter, and a shard needs all three; give it another machine with replace-node"
+          "node %s is a voter, and a shard needs all three; give it another machine with 'nodes move'"
               .formatted(nodeId));
     }
     directory.runReplacement(
@@ -63,6 +63,11 @@ final class NodesRemoveCommand extends BaseCommand {
     changes.changeTopology(
         current -> {
           Topology.Shard known = current.shards().get(shard);
+          if (known.nodes().stream().anyMatch(voter -> nodeId.equals(voter.machine()))) {
+            throw new CommandException(
+                "a move has made %s a voter; repeat 'nodes move' to update this directory"
+                    .formatted(nodeId));
+          }
           return current.withShard(
               known.withObservers(
                   known.observers().stream().filter(node -> !node.id().equals(nodeId)).toList()));

@@ -36,10 +36,13 @@ public final class CertificatesCommand {
     protected void run() throws IOException {
       ClusterConfig config = loadConfig();
       TextTable table = new TextTable("NODE", "EXPIRES", "ISSUER");
-      for (NodeSpec node : config.getNodes()) {
-        CertificateFiles files = CertificateFiles.of(config.credentialsDirectory(), node.id());
+      for (NodeSpec node : config.getMachines()) {
+        CertificateFiles files =
+            CertificateFiles.of(config.credentialsDirectory(), node.getMachineId());
         table.addRow(
-            node.id(), files.readExpiryTime(), files.readCertificate().getIssuerX500Principal());
+            node.getMachineId(),
+            files.readExpiryTime(),
+            files.readCertificate().getIssuerX500Principal());
       }
       printResult(table.toString());
     }
@@ -70,10 +73,10 @@ public final class CertificatesCommand {
             "Added a key identifier to the authority. Give strict clients, such as Python 3.13, the"
                 + " new ca.pem; all others can keep the previous one.");
       }
-      for (NodeSpec node : config.getNodes()) {
+      for (NodeSpec node : config.getMachines()) {
         authority.issueCertificate(node, validity);
       }
-      printResult("Renewed " + config.getNodes().size() + " certificates");
+      printResult("Renewed " + config.getMachines().size() + " certificates");
     }
   }
 
@@ -131,11 +134,11 @@ public final class CertificatesCommand {
     private void removeOldAuthorities() throws IOException {
       ClusterConfig config = loadConfig();
       CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
-      for (NodeSpec node : config.getNodes()) {
-        if (!authority.isIssuerOf(node.id())) {
+      for (NodeSpec node : config.getMachines()) {
+        if (!authority.isIssuerOf(node.getMachineId())) {
           throw new CommandException(
               "node "
-                  + node.id()
+                  + node.getMachineId()
                   + " has a certificate of an old authority; run 'certificates renew' first");
         }
       }

@@ -1,8 +1,7 @@
 package io.tidemark.cli.operator;
 
 import io.tidemark.cli.support.BaseCommand;
-import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.node.Node;
+import io.tidemark.server.node.MachineRunner;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,8 +19,8 @@ public final class NodeCommand extends BaseCommand {
 
   @Override
   protected void run() throws Exception {
-    Node node = Node.start(NodeConfig.load(configFile, nodeId));
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown"));
-    Thread.currentThread().join();
+    var runner = new MachineRunner(configFile, nodeId);
+    Runtime.getRuntime().addShutdownHook(new Thread(runner::close, "node-shutdown"));
+    runner.runMachine();
   }
 }

@@ -24,6 +24,13 @@ public final class StatusReport {
   /** Returns {@code {"shards": [{"shard": 0, "nodes": [...]}], "gateways": [...]}}. */
   public static String formatJson(List<NodeStatus> statuses, List<GatewayStatus> gateways)
       throws JsonProcessingException {
+    return formatJson(statuses, gateways, Map.of());
+  }
+
+  /** Like {@link #formatJson(List, List)}, with {@code otherFields} at the top level. */
+  public static String formatJson(
+      List<NodeStatus> statuses, List<GatewayStatus> gateways, Map<String, ?> otherFields)
+      throws JsonProcessingException {
     List<ShardStatus> shards = new ArrayList<>();
     statuses.stream()
         .collect(Collectors.groupingBy(NodeStatus::shard, TreeMap::new, Collectors.toList()))
@@ -31,6 +38,7 @@ public final class StatusReport {
     Map<String, Object> report = new LinkedHashMap<>();
     report.put("shards", shards);
     report.put("gateways", gateways);
+    report.putAll(otherFields);
     return Json.MAPPER.writeValueAsString(report);
   }
 

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.testkit.load.LoadSettings;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Checks the history of a shard whose observer is at a round trip of 80 ms. */
 class ObserverFaultIT {
-  private static final String NAME_PATTERN = System.getProperty("fault.names", "partition-observer-with-primary|failover-without-observer|kill-observer");
+  private static final String NAME_PATTERN =
+      System.getProperty(
+          "fault.names", "partition-observer-with-primary|failover-without-observer|kill-observer");
 
   @Test
   void keepsPromisesOnADistantObserver() throws Exception {

@@ -1,26 +1,27 @@
 package io.tidemark.it.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Timeout;
-import java.sql.Connection;
-import java.sql.Statement;
-import io.tidemark.client.Subscription;
-import java.util.stream.Stream;
-import java.nio.file.Path;
+
 import io.tidemark.client.JdbcClient;
-import io.tidemark.server.admin.AdminClient;
-import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.client.Subscription;
+import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.it.support.BundleCluster;
 import io.tidemark.it.support.TestCluster;
-import io.tidemark.protocol.StartPosition;
-import io.tidemark.client.SubscriptionRequest;
+import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
-import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.StartPosition;
+import io.tidemark.server.admin.AdminClient;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** The documented steps on several machines, each of which has only its copy of a bundle. */
 @Tag("procedures")
@@ -37,14 +38,30 @@ class ObserverPromotionIT {
       List<Path> oldMachines = Stream.of(VOTER_IDS).map(cluster::getMachine).toList();
       try (JdbcClient writer = JdbcClient.connect(oldAdmin.getConfig());
           TidemarkClient client = TidemarkClient.connect(oldAdmin.getConfig())) {
-        executeSql(writer, "CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY)", "INSERT INTO shop.orders VALUES (1)");
-        cluster.runCommand("nodes", "add", "--shard=0", "--host=127.0.0.4", "--zone=remote").assertSuccess();
+        executeSql(
+            writer,
+            "CREATE DATABASE shop",
+            "CREATE TABLE shop.orders (id INT PRIMARY KEY)",
+            "INSERT INTO shop.orders VALUES (1)");
+        cluster
+            .runCommand("nodes", "add", "--shard=0", "--host=127.0.0.4", "--zone=remote")
+            .assertSuccess();
         cluster.startNodes("s0-d");
         cluster.waitUntilHealthy();
         Path observerMachine = cluster.getMachine("s0-d");
         oldMachines.forEach(cluster::killMachine);
 
-        String output = cluster.runCommand("nodes", "promote", "s0-d", "--host=127.0.0.5", "--host=127.0.0.6", "--accept-data-loss").assertSuccess().stdout();
+        String output =
+            cluster
+                .runCommand(
+                    "nodes",
+                    "promote",
+                    "s0-d",
+                    "--host=127.0.0.5",
+                    "--host=127.0.0.6",
+                    "--accept-data-loss")
+                .assertSuccess()
+                .stdout();
         assertThat(output).contains("s0-a to 127.0.0.4, which keeps the observer's data");
         cluster.killMachine(observerMachine);
         cluster.startNodes(VOTER_IDS);
@@ -52,11 +69,20 @@ class ObserverPromotionIT {
         for (int index = 0; index < VOTER_IDS.length; index++) {
           cluster.startMachine(oldMachines.get(index), VOTER_IDS[index]);
         }
-        cluster.waitUntil("the lost machines know of their successors", () -> oldAdmin.fetchStatuses().stream().allMatch(status -> status.detail().startsWith("replaced by generation 2")));
+        cluster.waitUntil(
+            "the lost machines know of their successors",
+            () ->
+                oldAdmin.fetchStatuses().stream()
+                    .allMatch(status -> status.detail().startsWith("replaced by generation 2")));
         executeSql(writer, "INSERT INTO shop.orders VALUES (2)");
 
         List<Long> orderIds = new ArrayList<>();
-        try (Subscription subscription = client.subscribe(SubscriptionRequest.builder().table("shop.orders").from(StartPosition.earliest()).build())) {
+        try (Subscription subscription =
+            client.subscribe(
+                SubscriptionRequest.builder()
+                    .table("shop.orders")
+                    .from(StartPosition.earliest())
+                    .build())) {
           while (orderIds.size() < 2) {
             for (ChangeEvent event : subscription.poll(TestCluster.TIMEOUT)) {
               if (event.operation() != Operation.DDL) {
@@ -72,7 +98,8 @@ class ObserverPromotionIT {
   }
 
   private static void executeSql(JdbcClient writer, String... statements) throws SQLException {
-    try (Connection connection = writer.getPrimaryDataSource(0).getConnection(); Statement statement = connection.createStatement()) {
+    try (Connection connection = writer.getPrimaryDataSource(0).getConnection();
+        Statement statement = connection.createStatement()) {
       for (String sql : statements) {
         statement.execute(sql);
       }

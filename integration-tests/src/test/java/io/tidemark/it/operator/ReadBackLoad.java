@@ -2,6 +2,7 @@ package io.tidemark.it.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.JdbcClient;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
@@ -30,6 +31,7 @@ final class ReadBackLoad implements AutoCloseable {
   private final Future<Void> writer;
   private final Future<Void> consumer;
   private final String table;
+  private final JdbcClient jdbc;
   private volatile boolean isWriting = true;
 
   /** Starts the load on a new table in the database {@code shop}. */
@@ -41,6 +43,7 @@ final class ReadBackLoad implements AutoCloseable {
         "CREATE TABLE " + table + " (id INT PRIMARY KEY, version BIGINT)",
         "INSERT INTO " + table + " VALUES (1, 0)");
     client = cluster.connectClient();
+    jdbc = JdbcClient.connect(cluster.getClientConfig());
     writer = executor.submit(this::writeVersions);
     consumer = executor.submit(this::verifyVersions);
     waitForProgress();
@@ -61,7 +64,7 @@ final class ReadBackLoad implements AutoCloseable {
 
   private Void writeVersions() throws Exception {
     while (isWriting) {
-      try (Connection connection = cluster.openPrimaryConnection(0);
+      try (Connection connection = jdbc.getPrimaryDataSource(0).getConnection();
           Statement statement = connection.createStatement()) {
         while (isWriting) {
           statement.execute("UPDATE " + table + " SET version = version + 1");
@@ -98,7 +101,8 @@ final class ReadBackLoad implements AutoCloseable {
   public void close() {
     isWriting = false;
     executor.shutdownNow();
-    try (client) {
+    try (client;
+        jdbc) {
       assertThat(executor.awaitTermination(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
           .isTrue();
     } catch (InterruptedException e) {

@@ -1,15 +1,10 @@
 package io.tidemark.it.schema;
 
-import io.tidemark.client.ClientOptions;
-import java.time.Duration;
-
-import java.net.http.HttpRequest;
-import java.net.URI;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientConfig;
+import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
@@ -28,8 +23,11 @@ import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.admin.TopologyClient;
 import io.tidemark.server.topology.TopologyNode;
+import java.net.URI;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterAll;
@@ -59,7 +57,9 @@ class ObserverIT {
   @BeforeAll
   static void addObserver() throws Exception {
     cluster =
-        TestCluster.builder().clientTls().setting("repair.table_interval", "2s")
+        TestCluster.builder()
+            .clientTls()
+            .setting("repair.table_interval", "2s")
             .setting("consensus.segment_bytes", "256KiB")
             .setting("consensus.retention_bytes", "2MiB")
             .start();
@@ -151,29 +151,49 @@ class ObserverIT {
   @Test
   @Order(2)
   void acceptsAServiceKeyUntilItIsRevoked() throws Exception {
-    String apiKey = repairs.runCommand("keys", "create", "reader", "--table=" + TABLE).assertSuccess().stdout().strip();
-    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(admin.getNode(OBSERVER_ID).httpUrl() + "/v1/status")).header("Authorization", "Bearer " + apiKey);
-    cluster.waitUntil("the observer accepts the key", () -> cluster.sendHttpRequest(request).statusCode() == 200);
+    String apiKey =
+        repairs
+            .runCommand("keys", "create", "reader", "--table=" + TABLE)
+            .assertSuccess()
+            .stdout()
+            .strip();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(admin.getNode(OBSERVER_ID).httpUrl() + "/v1/status"))
+            .header("Authorization", "Bearer " + apiKey);
+    cluster.waitUntil(
+        "the observer accepts the key", () -> cluster.sendHttpRequest(request).statusCode() == 200);
 
     repairs.runCommand("keys", "revoke", "reader").assertSuccess();
 
-    cluster.waitUntil("the observer refuses the key", () -> cluster.sendHttpRequest(request).statusCode() == 401);
+    cluster.waitUntil(
+        "the observer refuses the key", () -> cluster.sendHttpRequest(request).statusCode() == 401);
   }
 
   @Test
   @Order(2)
   void liftsAQuarantineWithALoggedCauseWithoutAClone() throws Exception {
     long mysqlPid = getObserverStatus().mysqlPid();
-    cluster.executeSql(0, "CREATE TABLE shop.carts (id INT PRIMARY KEY)",
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.carts (id INT PRIMARY KEY)",
         "CREATE TABLE shop.entries (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES carts (id) ON DELETE CASCADE)",
-        "INSERT INTO shop.carts VALUES (1)", "SET transaction_isolation = 'READ-COMMITTED'", "XA START 'x'", "DELETE FROM shop.carts WHERE id = 1", "XA END 'x'", "XA PREPARE 'x'",
-        "SET foreign_key_checks = 0", "INSERT INTO shop.entries VALUES (1)", "XA COMMIT 'x'");
+        "INSERT INTO shop.carts VALUES (1)",
+        "SET transaction_isolation = 'READ-COMMITTED'",
+        "XA START 'x'",
+        "DELETE FROM shop.carts WHERE id = 1",
+        "XA END 'x'",
+        "XA PREPARE 'x'",
+        "SET foreign_key_checks = 0",
+        "INSERT INTO shop.entries VALUES (1)",
+        "XA COMMIT 'x'");
     waitUntilObserverIsCurrent();
 
     waitUntilObserverIsEqual();
 
-    assertThat(Files.readString(cluster.getLogFile(OBSERVER_ID))).contains("INEXACT_TRANSACTION", "Lifted the quarantine");
-    assertThat(cluster.queryRows(getObserverStatus(), "SELECT id FROM shop.entries")).containsExactly("1");
+    assertThat(Files.readString(cluster.getLogFile(OBSERVER_ID)))
+        .contains("INEXACT_TRANSACTION", "Lifted the quarantine");
+    assertThat(cluster.queryRows(getObserverStatus(), "SELECT id FROM shop.entries"))
+        .containsExactly("1");
     assertThat(getObserverStatus().mysqlPid()).isEqualTo(mysqlPid);
   }
 
@@ -192,9 +212,11 @@ class ObserverIT {
     assertThat(repairs.runCommand("check").stdout()).contains(TABLE);
     assertThat(getObserverStatus().quarantinedTables()).containsExactly(TABLE);
     Token token = repairs.getToken();
-    
+
     try (TidemarkClient reader = connectToObserver(Duration.ofSeconds(3))) {
- assertThatThrownBy(() -> reader.readRow(token, TABLE, Key.of(2))).isInstanceOfSatisfying(TidemarkException.class, error -> assertThat(error.isRetryable()).isTrue());
+      assertThatThrownBy(() -> reader.readRow(token, TABLE, Key.of(2)))
+          .isInstanceOfSatisfying(
+              TidemarkException.class, error -> assertThat(error.isRetryable()).isTrue());
     }
 
     long mysqlPid = getObserverStatus().mysqlPid();
@@ -213,7 +235,11 @@ class ObserverIT {
     Token token = repairs.getToken();
     damageObserver("UPDATE shop.orders SET status = 'wrong' WHERE id = 1");
 
-    cluster.waitUntil("the background comparison has requested a clone", () -> Files.readString(cluster.getLogFile(OBSERVER_ID)).contains("needs a clone of the primary"));
+    cluster.waitUntil(
+        "the background comparison has requested a clone",
+        () ->
+            Files.readString(cluster.getLogFile(OBSERVER_ID))
+                .contains("needs a clone of the primary"));
 
     waitUntilObserverIsEqual();
     assertThat(readStatus(1)).isEqualTo("new");
@@ -329,13 +355,22 @@ class ObserverIT {
   private static String readStatus(int orderId) throws Exception {
     Token token = waitUntilObserverIsCurrent();
     try (TidemarkClient reader = connectToObserver(TestCluster.TIMEOUT)) {
- return reader.readRow(token, TABLE, Key.of(orderId)).getString("status");
+      return reader.readRow(token, TABLE, Key.of(orderId)).getString("status");
     }
   }
 
   private static TidemarkClient connectToObserver(Duration requestTimeout) {
     var shard = new ClientConfig.Shard(0, List.of(admin.getNode(OBSERVER_ID)));
-    return TidemarkClient.connect(new ClientConfig(admin.getConfig().apiKey(), null, null, admin.getConfig().caCertificate(), List.of(shard), List.of()).withFixedAddresses(), ClientOptions.DEFAULTS.withRequestTimeout(requestTimeout));
+    return TidemarkClient.connect(
+        new ClientConfig(
+                admin.getConfig().apiKey(),
+                null,
+                null,
+                admin.getConfig().caCertificate(),
+                List.of(shard),
+                List.of())
+            .withFixedAddresses(),
+        ClientOptions.DEFAULTS.withRequestTimeout(requestTimeout));
   }
 
   private static Token waitUntilObserverIsCurrent() throws Exception {
@@ -352,7 +387,7 @@ class ObserverIT {
 
   private static void damageObserver(String sql) throws Exception {
     waitUntilObserverIsCurrent();
- repairs.damageCopy(getObserverStatus(), sql);
+    repairs.damageCopy(getObserverStatus(), sql);
   }
 
   private static void waitUntilObserverIsEqual() throws Exception {

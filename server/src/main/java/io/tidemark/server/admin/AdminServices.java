@@ -10,6 +10,7 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.consensus.ObserverLinks;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.log.ReplicatedState;
 import io.tidemark.server.role.NodeControl;
@@ -95,7 +96,11 @@ public final class AdminServices implements AutoCloseable {
 
   /** Adds the HTTP routes and starts to watch the configuration files. */
   public void start(
-      Consensus consensus, NodeControl control, MysqlEndpoint mysql, HttpRouter router)
+      Consensus consensus,
+      ObserverLinks observers,
+      NodeControl control,
+      MysqlEndpoint mysql,
+      HttpRouter router)
       throws IOException {
     var synchronizer =
         new ServiceKeySynchronizer(shard, this::getClientConfig, keyStore, consensus);
@@ -125,6 +130,15 @@ public final class AdminServices implements AutoCloseable {
             () -> control.getStatus().role() == NodeRole.PRIMARY);
     new ConsoleRoutes(control, registry, collector).addTo(router);
     TopologyAgent agent = topology.start(consensus, reloader, router);
+    TopologyRoutes.addMoveRoute(
+        router,
+        agent,
+        new MoveGuard(
+            getNodeConfig().self().id(),
+            consensus.getLocalState()::getState,
+            consensus::getMembers,
+            observers::findLiveObserver,
+            System::nanoTime));
     reloader.start(mysql, agent::setFile);
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.ConfigException;
+import io.tidemark.server.config.MachineAssignment;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.security.CertificateFiles;
@@ -98,7 +99,8 @@ final class ConfigReloader implements AutoCloseable {
     if (Arrays.equals(configBytes, appliedConfigBytes)) {
       return;
     }
-    ClusterConfig cluster = ClusterConfig.load(config.file());
+    ClusterConfig cluster =
+        MachineAssignment.applyTo(ClusterConfig.load(config.file()), config.self().getMachineId());
     NodeConfig newConfig = config.withCluster(cluster);
     if (!getPeerIds(newConfig).equals(getPeerIds(config))
         || newConfig.self().shard() != config.self().shard()) {

@@ -26,6 +26,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 public record TopologyClient(AdminClient client) {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration GOSSIP_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MOVE_TIMEOUT = Duration.ofSeconds(6);
   private static final int FIRST_SEED_COUNT = 3;
 
   /** One node can be a replaced machine, or be cut off from the others. */
@@ -100,6 +101,18 @@ public record TopologyClient(AdminClient client) {
   /** Asks {@code peerId} to give a voter id of its shard to {@code replacement}. Idempotent. */
   public void replaceVoter(String peerId, TopologyNode replacement) throws IOException {
     client.sendAdminRequest(peerId, TopologyRoutes.VOTERS_PATH, replacement);
+  }
+
+  /** Asks {@code primaryId} to give the voter id {@code nodeId} to an observer. Idempotent. */
+  public TopologyNode moveVoter(
+      String primaryId, String nodeId, String observerId, long minPosition) throws IOException {
+    JsonNode response =
+        client.sendAdminRequest(
+            primaryId,
+            TopologyRoutes.MOVE_PATH,
+            new MoveGuard.Request(nodeId, observerId, minPosition),
+            MOVE_TIMEOUT);
+    return Json.MAPPER.treeToValue(response, TopologyNode.class);
   }
 
   CompletableFuture<GossipMessage> sendGossip(String httpUrl, GossipMessage request) {

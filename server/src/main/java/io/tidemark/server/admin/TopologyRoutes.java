@@ -33,6 +33,21 @@ record TopologyRoutes(TopologyCache cache, TopologyAgent agent) {
   static final String GATEWAYS_PATH = "/v1/admin/gateways";
   static final String VOTERS_PATH = "/v1/admin/voters";
 
+  static final String MOVE_PATH = VOTERS_PATH + "/move";
+
+  static void addMoveRoute(HttpRouter router, TopologyAgent agent, MoveGuard guard) {
+    router.addRoute(
+        HttpMethod.POST,
+        MOVE_PATH,
+        Access.ADMIN_KEY,
+        request -> {
+          MoveGuard.Request move = parseBody(request, MoveGuard.Request.class);
+          return agent
+              .moveVoter(move.nodeId(), move.observerId(), voters -> guard.checkMove(move, voters))
+              .thenApply(ApiResponse::ofJson);
+        });
+  }
+
   void addTo(HttpRouter router) {
     router.addRoute(HttpMethod.GET, TOPOLOGY_PATH, Access.API_KEY, this::getTopology);
     router.addRoute(

@@ -52,7 +52,9 @@ final class TopologyService implements AutoCloseable {
         new TopologyCache(
             Topology.deriveClusterId(config.credentials()),
             config.self().id(),
-            CertificateFiles.of(config).readGeneration(),
+            config.self().machine() == null
+                ? CertificateFiles.of(config).readGeneration()
+                : config.self().generation(),
             config.cluster(),
             new FileStorage(config.self().dataDirectory().resolve(FILE_NAME)));
     updateClientTopology(cache.getView());

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The content of {@code cluster.yaml}, which is the same on every machine and holds no secret.
@@ -13,17 +14,30 @@ import java.util.function.UnaryOperator;
  * @param markerDirectory memory-backed parent of each node's recovery marker directory
  * @param mysqlOptions the user's own {@code mysqld} options
  * @param settings overrides of the components' defaults
+ * @param spares machines that wait for a shard
  */
 public record ClusterConfig(
     Path credentialsDirectory,
     Path markerDirectory,
     ConfigValue mysqlOptions,
     ConfigValue settings,
-    List<ShardSpec> shards) {
+    List<ShardSpec> shards,
+    List<NodeSpec> spares) {
   public static final String FILE_NAME = "cluster.yaml";
 
   public ClusterConfig {
     shards = List.copyOf(shards);
+    spares = List.copyOf(spares);
+  }
+
+  /** Creates a configuration without spares. */
+  public ClusterConfig(
+      Path credentialsDirectory,
+      Path markerDirectory,
+      ConfigValue mysqlOptions,
+      ConfigValue settings,
+      List<ShardSpec> shards) {
+    this(credentialsDirectory, markerDirectory, mysqlOptions, settings, shards, List.of());
   }
 
   /**
@@ -48,6 +62,24 @@ public record ClusterConfig(
   /** Returns the voters and observers of all shards. */
   public List<NodeSpec> getNodes() {
     return shards.stream().flatMap(shard -> shard.listAllNodes().stream()).toList();
+  }
+
+  /** Returns the voters, observers and spares. */
+  public List<NodeSpec> getMachines() {
+    return Stream.concat(getNodes().stream(), spares.stream()).toList();
+  }
+
+  /** Returns the entry of the machine {@code name}, or else of the node with that id. */
+  public NodeSpec getMachine(String name) {
+    return getMachines().stream()
+        .filter(node -> node.getMachineId().equals(name))
+        .findFirst()
+        .orElseGet(() -> getNode(name));
+  }
+
+  public ClusterConfig withSpares(List<NodeSpec> newSpares) {
+    return new ClusterConfig(
+        credentialsDirectory, markerDirectory, mysqlOptions, settings, shards, newSpares);
   }
 
   public List<NodeSpec> getVoters() {
@@ -100,8 +132,17 @@ public record ClusterConfig(
         shards.stream().map(other -> other.shard() == shard.shard() ? shard : other).toList());
   }
 
+  /** Returns a copy with {@code newShards}, and without the spares that they have taken. */
   public ClusterConfig withShards(List<ShardSpec> newShards) {
+    List<NodeSpec> remainingSpares =
+        spares.stream()
+            .filter(
+                spare ->
+                    newShards.stream()
+                        .flatMap(shard -> shard.listAllNodes().stream())
+                        .noneMatch(node -> node.getMachineId().equals(spare.id())))
+            .toList();
     return new ClusterConfig(
-        credentialsDirectory, markerDirectory, mysqlOptions, settings, newShards);
+        credentialsDirectory, markerDirectory, mysqlOptions, settings, newShards, remainingSpares);
   }
 }

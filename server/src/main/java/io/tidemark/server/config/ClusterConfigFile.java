@@ -26,7 +26,8 @@ final class ClusterConfigFile {
           "marker_directory",
           "mysql_options",
           "settings",
-          "shards");
+          "shards",
+          "spares");
   private static final List<String> NODE_KEYS =
       List.of(
           "id",
@@ -36,7 +37,8 @@ final class ClusterConfigFile {
           "ports",
           "data_directory",
           "raft_addresses",
-          "generation");
+          "generation",
+          "machine");
 
   private final Path baseDirectory;
   private final Set<String> nodeIds = new HashSet<>();
@@ -77,12 +79,20 @@ final class ClusterConfigFile {
     if (shards.isEmpty()) {
       throw root.get("shards").createError("at least one shard is required");
     }
+    List<NodeSpec> spares = new ArrayList<>();
+    for (ConfigValue value :
+        root.get("spares").isPresent() ? root.get("spares").asList() : List.<ConfigValue>of()) {
+      NodeSpec spare = readNode(value, NodeSpec.NO_SHARD);
+      checkConflicts(spare, value, markerDirectory);
+      spares.add(spare);
+    }
     return new ClusterConfig(
         readPath(root.get("credentials_directory")),
         markerDirectory,
         root.get("mysql_options"),
         root.get("settings"),
-        shards);
+        shards,
+        spares);
   }
 
   private static void checkMysqlOption(String name, ConfigValue value) {
@@ -141,19 +151,23 @@ final class ClusterConfigFile {
         readPath(value.get("data_directory")),
         raftAddresses,
         generation.isPresent() ? generation.asInt() : NodeSpec.FIRST_GENERATION,
-        zone.isPresent() ? zone.parse(Zones::checkName) : null);
+        zone.isPresent() ? zone.parse(Zones::checkName) : null,
+        value.get("machine").isPresent() ? value.get("machine").parse(NodeSpec::checkId) : null);
   }
 
   private void checkConflicts(NodeSpec node, ConfigValue value, Path markerDirectory) {
     if (!nodeIds.add(node.id())) {
       throw value.get("id").createError("duplicate node id '" + node.id() + "'");
     }
+    if (node.machine() != null && !nodeIds.add(node.machine())) {
+      throw value.get("machine").createError("duplicate machine '" + node.machine() + "'");
+    }
     for (int port : node.ports().toList()) {
       claimResource("port " + port, node, value.get("ports"));
     }
     claimResource("directory " + node.dataDirectory(), node, value.get("data_directory"));
     // A marker that is restored together with an old disk cannot reveal that the disk is old.
-    if (markerDirectory.resolve(node.id()).startsWith(node.dataDirectory())) {
+    if (markerDirectory.resolve(node.getMachineId()).startsWith(node.dataDirectory())) {
       throw value.get("data_directory").createError("must not contain marker_directory");
     }
   }
@@ -181,6 +195,9 @@ final class ClusterConfigFile {
     entries.put("mysql_options", config.mysqlOptions().toPlainMap());
     entries.put("settings", config.settings().toPlainMap());
     entries.put("shards", config.shards().stream().map(this::formatShard).toList());
+    if (!config.spares().isEmpty()) {
+      entries.put("spares", config.spares().stream().map(this::formatNode).toList());
+    }
     return entries;
   }
 
@@ -207,6 +224,9 @@ final class ClusterConfigFile {
     }
     if (node.generation() != NodeSpec.FIRST_GENERATION) {
       entries.put("generation", node.generation());
+    }
+    if (node.machine() != null) {
+      entries.put("machine", node.machine());
     }
     entries.put("data_directory", formatPath(node.dataDirectory()));
     if (!node.ports().equals(Ports.DEFAULTS)) {

@@ -13,11 +13,12 @@ public record NodeConfig(Path file, ClusterConfig cluster, NodeSpec self, Creden
    * @throws ConfigException if a file is unreadable or invalid, or {@code nodeId} is unknown
    */
   public static NodeConfig load(Path clusterConfigFile, String nodeId) {
-    ClusterConfig cluster = ClusterConfig.load(clusterConfigFile);
+    ClusterConfig cluster =
+        MachineAssignment.applyTo(ClusterConfig.load(clusterConfigFile), nodeId);
     return new NodeConfig(
         clusterConfigFile,
         cluster,
-        cluster.getNode(nodeId),
+        cluster.getNode(cluster.getMachine(nodeId).id()),
         Credentials.load(cluster.credentialsDirectory()));
   }
 
@@ -46,7 +47,7 @@ public record NodeConfig(Path file, ClusterConfig cluster, NodeSpec self, Creden
 
   /** Returns this node's own memory-backed directory, which may not exist yet. */
   public Path getMarkerDirectory() {
-    return cluster.markerDirectory().resolve(self.id());
+    return cluster.markerDirectory().resolve(self.getMachineId());
   }
 
   /** Returns the user's {@code mysqld} options by name, in file order. */

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param generation counts the machines that have had this id; peers accept only a certificate of
  *     this generation, which fences a replaced machine
  * @param zone the machine's failure domain, or null if the file names none
+ * @param machine the name in the machine's certificate, if a move has given this id to a spare or
+ *     an observer; otherwise null, and the certificate has the id and the generation
  */
 public record NodeSpec(
     String id,
@@ -30,8 +32,12 @@ public record NodeSpec(
     Path dataDirectory,
     Map<String, HostPort> raftAddresses,
     int generation,
-    @Nullable String zone) {
+    @Nullable String zone,
+    @Nullable String machine) {
   public static final int FIRST_GENERATION = 1;
+
+  /** The {@code shard} of a spare. */
+  public static final int NO_SHARD = -1;
 
   private static final Pattern ID = Pattern.compile("[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?");
   private static final Pattern HOST_NAME =
@@ -41,10 +47,27 @@ public record NodeSpec(
     checkId(id);
     checkHost(host);
     checkHost(bindHost);
+    if (machine != null) {
+      checkId(machine);
+    }
     if (zone != null) {
       Zones.checkName(zone);
     }
     raftAddresses = Map.copyOf(raftAddresses);
+  }
+
+  /** Creates a node whose certificate has its id. */
+  public NodeSpec(
+      String id,
+      int shard,
+      String host,
+      String bindHost,
+      Ports ports,
+      Path dataDirectory,
+      Map<String, HostPort> raftAddresses,
+      int generation,
+      @Nullable String zone) {
+    this(id, shard, host, bindHost, ports, dataDirectory, raftAddresses, generation, zone, null);
   }
 
   /** Creates a node that has no zone and has never been replaced. */
@@ -89,6 +112,50 @@ public record NodeSpec(
     return isLiteral || HostPort.isLoopback(host) ? host : "0.0.0.0";
   }
 
+  /**
+   * Returns the name of this node's certificate, bundle and process, which a move does not change.
+   */
+  public String getMachineId() {
+    return machine == null ? id : machine;
+  }
+
+  /** Returns the generation that this node's certificate states. */
+  public int getCertificateGeneration() {
+    return machine == null ? generation : FIRST_GENERATION;
+  }
+
+  /**
+   * Returns the next generation of this voter, on the machine and with the data of {@code
+   * observer}.
+   */
+  public NodeSpec moveTo(NodeSpec observer) {
+    return new NodeSpec(
+        id,
+        shard,
+        observer.host,
+        observer.bindHost,
+        observer.ports,
+        observer.dataDirectory,
+        Map.of(),
+        generation + 1,
+        observer.zone,
+        observer.id);
+  }
+
+  public NodeSpec withShard(int newShard) {
+    return new NodeSpec(
+        id,
+        newShard,
+        host,
+        bindHost,
+        ports,
+        dataDirectory,
+        raftAddresses,
+        generation,
+        zone,
+        machine);
+  }
+
   /** Returns whether the HTTP and binary listeners use TLS, as they do everywhere off loopback. */
   public boolean usesClientTls() {
     return !HostPort.isLoopback(bindHost);
@@ -124,26 +191,62 @@ public record NodeSpec(
 
   public NodeSpec withHosts(String newHost, String newBindHost) {
     return new NodeSpec(
-        id, shard, newHost, newBindHost, ports, dataDirectory, raftAddresses, generation, zone);
+        id,
+        shard,
+        newHost,
+        newBindHost,
+        ports,
+        dataDirectory,
+        raftAddresses,
+        generation,
+        zone,
+        machine);
   }
 
   public NodeSpec withRaftAddresses(Map<String, HostPort> newRaftAddresses) {
     return new NodeSpec(
-        id, shard, host, bindHost, ports, dataDirectory, newRaftAddresses, generation, zone);
+        id,
+        shard,
+        host,
+        bindHost,
+        ports,
+        dataDirectory,
+        newRaftAddresses,
+        generation,
+        zone,
+        machine);
   }
 
   public NodeSpec withDataDirectory(Path newDataDirectory) {
     return new NodeSpec(
-        id, shard, host, bindHost, ports, newDataDirectory, raftAddresses, generation, zone);
+        id,
+        shard,
+        host,
+        bindHost,
+        ports,
+        newDataDirectory,
+        raftAddresses,
+        generation,
+        zone,
+        machine);
   }
 
   public NodeSpec withNextGeneration() {
     return new NodeSpec(
-        id, shard, host, bindHost, ports, dataDirectory, raftAddresses, generation + 1, zone);
+        id, shard, host, bindHost, ports, dataDirectory, raftAddresses, generation + 1, zone, null);
   }
 
   public NodeSpec withZone(@Nullable String newZone) {
     return new NodeSpec(
-        id, shard, host, bindHost, ports, dataDirectory, raftAddresses, generation, newZone);
+        id,
+        shard,
+        host,
+        bindHost,
+        ports,
+        dataDirectory,
+        raftAddresses,
+        generation,
+        newZone,
+        machine);
   }
 }

@@ -14,8 +14,10 @@ import io.tidemark.server.admission.AdmissionController;
 import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
 import io.tidemark.server.binary.ServedShard;
+import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.ShardSpec;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusConfig;
 import io.tidemark.server.consensus.raft.RaftConsensus;
@@ -70,6 +72,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,6 +89,7 @@ public final class Node implements AutoCloseable {
   private final NodeTls tls;
   private final AdminServices admin;
   private final ShardMonitor monitor;
+  private final ObserverRegistry observers;
   private final Watermarks watermarks = new Watermarks();
   private final GroupStore groupStore = new GroupStore();
   private final ServingState servingState = new ServingState();
@@ -100,6 +104,7 @@ public final class Node implements AutoCloseable {
     tls = NodeTls.load(CertificateFiles.of(config));
     admin = addComponent(new AdminServices(config, tls, registry));
     monitor = addComponent(new ShardMonitor(config.self(), admin::getClientConfig, registry));
+    observers = new ObserverRegistry(admin::getNodeConfig, admin::getClientConfig);
   }
 
   /** Returns once the listeners are bound. The node then finds its role in the background. */
@@ -114,15 +119,28 @@ public final class Node implements AutoCloseable {
     return node;
   }
 
+  /** Returns the cluster if it has made this observer's machine a voter, and otherwise null. */
+  @Nullable ClusterConfig findVoterAssignment() {
+    NodeConfig current = admin.getNodeConfig();
+    ShardSpec shard = current.getShardSpec();
+    boolean isAssigned =
+        !config.isVoter()
+            && shard.nodes().stream()
+                .anyMatch(
+                    voter ->
+                        config.self().id().equals(voter.machine())
+                            && voter.getBinaryAddress().equals(config.self().getBinaryAddress()));
+    return isAssigned ? current.cluster().withShard(shard.withVoters(shard.nodes())) : null;
+  }
+
   private void startComponents() throws IOException {
     lockDataDirectory();
     tls.writeCopies(CertificateFiles.forMysql(config));
 
     Map<String, ReplicatedState> states = new HashMap<>(admin.getReplicatedStates());
     states.put(GroupStore.STATE_NAME, groupStore);
-    var observers = new ObserverRegistry(admin::getNodeConfig, admin::getClientConfig);
-    Membership membership =
-        config.isVoter() ? startVoter(states, observers) : startObserver(states);
+
+    Membership membership = config.isVoter() ? startVoter(states) : startObserver(states);
     Consensus consensus = membership.consensus();
     SupervisedMysql mysql =
         new SupervisedMysql(
@@ -191,8 +209,7 @@ public final class Node implements AutoCloseable {
     monitor.start(consensus, watermarks);
   }
 
-  private Membership startVoter(Map<String, ReplicatedState> states, ObserverRegistry observers)
-      throws IOException {
+  private Membership startVoter(Map<String, ReplicatedState> states) throws IOException {
     var consensusConfig = ConsensusConfig.of(config, settings.consensus(), admin::getRaftAddress);
     RaftConsensus consensus =
         addComponent(RaftConsensus.start(consensusConfig, tls, watermarks, states, registry));
@@ -286,7 +303,7 @@ public final class Node implements AutoCloseable {
     HttpServer httpServer = addComponent(new HttpServer(backend, settings.http()));
     httpServer.addOperatorRoutes(control);
     GroupEndpoints.addRoutes(httpServer);
-    admin.start(consensus, control, mysql, httpServer.getRouter());
+    admin.start(consensus, observers, control, mysql, httpServer.getRouter());
     repairs.start(control, httpServer.getRouter());
     monitor.addTo(httpServer.getRouter());
     membership.routes().accept(httpServer.getRouter());

@@ -1,8 +1,7 @@
 package io.tidemark.server.repair;
 
-import io.tidemark.protocol.NodeRole;
-
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -45,8 +44,13 @@ final class ObserverRepair {
 
   /** Runs one round for the tables that are due, and returns the time until the next call. */
   Duration runStep() throws IOException, InterruptedException {
-    boolean hasMarks = observer.context().observers().findLiveObserver(observerId)
-        .filter(peer -> peer.role() == NodeRole.REPLICA && peer.state().quarantineRank() > 0).isPresent();
+    boolean hasMarks =
+        observer
+            .context()
+            .observers()
+            .findLiveObserver(observerId)
+            .filter(peer -> peer.role() == NodeRole.REPLICA && peer.state().quarantineRank() > 0)
+            .isPresent();
     if (!hasMarks) {
       return POLL_INTERVAL;
     }

@@ -142,7 +142,7 @@ public final class CertificateAuthority {
    * Writes a new key and a certificate that names the node, its generation, its host and loopback.
    */
   public CertificateFiles issueCertificate(NodeSpec node, Duration validity) throws IOException {
-    return issueCertificate(new PeerIdentity(node.id(), node.generation()), node.host(), validity);
+    return issueCertificate(PeerIdentity.ofCertificate(node), node.host(), validity);
   }
 
   private CertificateFiles issueCertificate(PeerIdentity identity, String host, Duration validity)

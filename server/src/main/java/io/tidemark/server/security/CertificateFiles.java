@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public record CertificateFiles(Path authorityFile, Path identityFile) {
   public static CertificateFiles of(NodeConfig config) {
-    return of(config.cluster().credentialsDirectory(), config.self().id());
+    return of(config.cluster().credentialsDirectory(), config.self().getMachineId());
   }
 
   public static CertificateFiles of(Path credentialsDirectory, String nodeId) {

@@ -28,10 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +55,12 @@ public final class NodeTls {
   private final Map<String, Integer> minGenerationsByPeer = new ConcurrentHashMap<>();
   private volatile Contexts contexts;
   private volatile Map<String, Integer> generationsByPeer = Map.of();
-  private volatile Predicate<PeerIdentity> peerFilter = identity -> true;
+
+  /** Maps a certificate's identity to the peer that it stands for, or to null. */
+  private volatile Function<PeerIdentity, @Nullable PeerIdentity> peerResolver =
+      identity -> identity;
+
+  private volatile Map<String, String> machineIdsByPeer = Map.of();
 
   private NodeTls(CertificateFiles files) throws IOException {
     this.files = files;
@@ -79,13 +85,21 @@ public final class NodeTls {
   /** Returns the handler for a connection to a peer. It accepts only {@code peerNodeId}. */
   public SslHandler newPeerClientHandler(ByteBufAllocator allocator, String peerNodeId) {
     return new PeerSslHandler(
-        contexts.peerClient.newEngine(allocator, PeerIdentity.getNodeName(peerNodeId), 0),
+        contexts.peerClient.newEngine(
+            allocator,
+            PeerIdentity.getNodeName(machineIdsByPeer.getOrDefault(peerNodeId, peerNodeId)),
+            0),
         this::isAccepted);
   }
 
-  /** Returns the node id in the peer's certificate, after a successful mutual handshake. */
-  public static String getPeerNodeId(SSLSession session) throws SSLPeerUnverifiedException {
-    return getPeerIdentity(session).nodeId();
+  /** Returns the node id for which the peer's certificate stands, after a mutual handshake. */
+  public String getPeerNodeId(SSLSession session) throws SSLPeerUnverifiedException {
+    PeerIdentity certified = getPeerIdentity(session);
+    PeerIdentity peer = peerResolver.apply(certified);
+    if (peer == null) {
+      throw new SSLPeerUnverifiedException(certified + " is not a peer");
+    }
+    return peer.nodeId();
   }
 
   /**
@@ -93,9 +107,15 @@ public final class NodeTls {
    * too. Before the first call, every node certificate of the cluster is accepted.
    */
   public void setPeers(List<NodeSpec> peers) {
-    List<PeerIdentity> identities =
-        peers.stream().map(peer -> new PeerIdentity(peer.id(), peer.generation())).toList();
-    peerFilter = identities::contains;
+    Map<PeerIdentity, PeerIdentity> peersByCertificate =
+        peers.stream()
+            .collect(
+                Collectors.toMap(
+                    PeerIdentity::ofCertificate,
+                    peer -> new PeerIdentity(peer.id(), peer.generation())));
+    peerResolver = peersByCertificate::get;
+    machineIdsByPeer =
+        peers.stream().collect(Collectors.toUnmodifiableMap(NodeSpec::id, NodeSpec::getMachineId));
     generationsByPeer =
         peers.stream().collect(Collectors.toUnmodifiableMap(NodeSpec::id, NodeSpec::generation));
   }
@@ -176,8 +196,9 @@ public final class NodeTls {
     }
   }
 
-  private boolean isAccepted(PeerIdentity identity) {
-    return peerFilter.test(identity)
+  private boolean isAccepted(PeerIdentity certified) {
+    PeerIdentity identity = peerResolver.apply(certified);
+    return identity != null
         && identity.generation() >= minGenerationsByPeer.getOrDefault(identity.nodeId(), 0);
   }
 

@@ -33,6 +33,11 @@ record PeerIdentity(String nodeId, int generation) {
     }
   }
 
+  /** Returns what the certificate of {@code node} states. */
+  static PeerIdentity ofCertificate(NodeSpec node) {
+    return new PeerIdentity(node.getMachineId(), node.getCertificateGeneration());
+  }
+
   static String getNodeName(String nodeId) {
     return nodeId + NODE_SUFFIX;
   }

@@ -143,7 +143,7 @@ public record Topology(
         clusterId,
         0,
         config.shards().stream().map(shard -> Shard.of(shard, ShardState.ACTIVE)).toList(),
-        List.of(),
+        config.spares().stream().map(TopologyNode::of).toList(),
         List.of(),
         config.settings().toPlainMap(),
         config.mysqlOptions().toPlainMap());
@@ -188,7 +188,15 @@ public record Topology(
     } else {
       newShards.add(shard);
     }
-    return new Topology(clusterId, version, newShards, spares, gateways, settings, mysqlOptions);
+    List<String> observerIds = shard.observers().stream().map(TopologyNode::id).toList();
+    List<TopologyNode> remainingSpares =
+        spares.stream().filter(spare -> !observerIds.contains(spare.id())).toList();
+    return new Topology(
+        clusterId, version, newShards, remainingSpares, gateways, settings, mysqlOptions);
+  }
+
+  public Topology withSpares(List<TopologyNode> newSpares) {
+    return new Topology(clusterId, version, shards, newSpares, gateways, settings, mysqlOptions);
   }
 
   Topology withGateways(List<RegisteredGateway> newGateways) {

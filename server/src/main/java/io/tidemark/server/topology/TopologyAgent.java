@@ -176,6 +176,51 @@ public final class TopologyAgent {
         });
   }
 
+  /**
+   * Gives the voter id {@code nodeId} to the machine of an observer, through the shard's log only.
+   * Idempotent.
+   *
+   * @param guard receives the voters, and throws unless the move is safe now
+   */
+  public CompletableFuture<TopologyNode> moveVoter(
+      String nodeId, String observerId, Consumer<List<TopologyNode>> guard) {
+    return runRequest(
+        () -> {
+          readLog();
+          publishView();
+          Shard voters = cache.getVoters();
+          TopologyNode previous = voters.findVoter(nodeId);
+          if (previous == null) {
+            throw new IllegalArgumentException(
+                "shard %d has no voter '%s'".formatted(cache.getShard(), nodeId));
+          }
+          if (observerId.equals(previous.machine())) {
+            return CompletableFuture.completedFuture(previous);
+          }
+          NodeSpec observer =
+              cache.getView().cluster().shards().get(cache.getShard()).observers().stream()
+                  .filter(node -> node.id().equals(observerId))
+                  .findAny()
+                  .orElseThrow(
+                      () ->
+                          TidemarkException.of(
+                              ErrorCode.UNAVAILABLE,
+                              "node %s knows no observer '%s'"
+                                  .formatted(cache.getNodeId(), observerId)));
+          TopologyNode moved =
+              TopologyNode.of(previous.toNodeSpec(cache.getShard()).moveTo(observer));
+          TopologyRules.checkReplacement(cache.getTopology(), voters, moved);
+          if (context.log().getLeaderTerm() == CommandLog.NO_TERM) {
+            throw TidemarkException.of(
+                ErrorCode.UNAVAILABLE,
+                "node " + cache.getNodeId() + " is not the leader of an upgraded shard");
+          }
+          guard.accept(voters.nodes());
+          return commitCommand(VoterStore.encodeMove(cache.getClusterId(), moved, voters.nodes()))
+              .thenApply(this::storeVoter);
+        });
+  }
+
   private TopologyNode storeVoter(TopologyNode voter) {
     publishView();
     if (isStorageFailing) {
@@ -187,12 +232,16 @@ public final class TopologyAgent {
   }
 
   private CompletableFuture<TopologyNode> commitVoter(TopologyNode voter) {
+    return commitCommand(VoterStore.encodeCommand(cache.getClusterId(), voter));
+  }
+
+  private CompletableFuture<TopologyNode> commitCommand(byte[] command) {
     return context
         .log()
-        .submitCommand(VoterStore.STATE_NAME, VoterStore.encodeCommand(cache.getClusterId(), voter))
+        .submitCommand(VoterStore.STATE_NAME, command)
         .handleAsync(
             (result, failure) -> {
-              if (failure != null) {
+              if (failure != null || result.length == 0) {
                 throw TidemarkException.of(
                     ErrorCode.UNAVAILABLE,
                     "shard " + cache.getShard() + " did not confirm the replacement",

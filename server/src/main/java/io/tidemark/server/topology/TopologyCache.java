@@ -275,7 +275,7 @@ public final class TopologyCache {
     List<NodeSpec> nodes = new ArrayList<>();
     for (NodeSpec fileNode : spec.nodes()) {
       NodeSpec node = selectVoter(fileNode).toNodeSpec(shard);
-      if (!node.host().equals(fileNode.host())) {
+      if (!node.host().equals(fileNode.host()) || !node.ports().equals(fileNode.ports())) {
         raftAddresses.remove(node.id());
       }
       nodes.add(node);

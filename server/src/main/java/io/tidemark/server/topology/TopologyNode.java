@@ -1,5 +1,6 @@
 package io.tidemark.server.topology;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.protocol.Zones;
 import io.tidemark.server.config.NodeSpec;
@@ -19,8 +20,25 @@ public record TopologyNode(
     String host,
     String bindHost,
     Ports ports,
-    String dataDirectory) {
+    String dataDirectory,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String machine) {
+
+  /** Creates a node whose certificate has its id. */
+  public TopologyNode(
+      String id,
+      int generation,
+      @Nullable String zone,
+      String host,
+      String bindHost,
+      Ports ports,
+      String dataDirectory) {
+    this(id, generation, zone, host, bindHost, ports, dataDirectory, null);
+  }
+
   public TopologyNode {
+    if (machine != null) {
+      NodeSpec.checkId(machine);
+    }
     NodeSpec.checkId(Topology.checkPresent(id, "id"));
     NodeSpec.checkHost(Topology.checkPresent(host, "host"));
     NodeSpec.checkHost(Topology.checkPresent(bindHost, "bind_host"));
@@ -42,7 +60,8 @@ public record TopologyNode(
         node.host(),
         node.bindHost(),
         node.ports(),
-        node.dataDirectory().toString());
+        node.dataDirectory().toString(),
+        node.machine());
   }
 
   TopologyNode withFirstGeneration() {
@@ -52,7 +71,16 @@ public record TopologyNode(
 
   public NodeSpec toNodeSpec(int shard) {
     return new NodeSpec(
-        id, shard, host, bindHost, ports, Path.of(dataDirectory), Map.of(), generation, zone);
+        id,
+        shard,
+        host,
+        bindHost,
+        ports,
+        Path.of(dataDirectory),
+        Map.of(),
+        generation,
+        zone,
+        machine);
   }
 
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)

@@ -130,7 +130,7 @@ public final class TopologyRules {
         shard.nodes().stream().map(node -> node.equals(previous) ? replacement : node).toList();
     shard.withNodes(voters).toShardSpec().checkZones();
     for (TopologyNode other : current.listNodes()) {
-      if (!other.id().equals(replacement.id())) {
+      if (!other.id().equals(replacement.id()) && !other.id().equals(replacement.machine())) {
         checkResources(List.of(other, replacement));
       }
     }
@@ -156,7 +156,7 @@ public final class TopologyRules {
   private static void checkUniqueIds(Topology topology) {
     Set<String> ids = new HashSet<>();
     for (TopologyNode node : topology.listNodes()) {
-      if (!ids.add(node.id())) {
+      if (!ids.add(node.id()) || (node.machine() != null && !ids.add(node.machine()))) {
         throw new IllegalArgumentException("duplicate node id '%s'".formatted(node.id()));
       }
     }

@@ -1,10 +1,13 @@
 package io.tidemark.server.topology;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.log.ReplicatedState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +19,30 @@ public final class VoterStore implements ReplicatedState {
   /** The name under which this state is registered with the consensus layer. */
   public static final String STATE_NAME = "voters";
 
-  /** The machine of a voter id. A log that was copied from another cluster has another id. */
-  record Binding(String clusterId, TopologyNode node) {}
+  /**
+   * The machine of a voter id. A log that was copied from another cluster has another id.
+   *
+   * @param expectedGenerations by voter id; a move has no effect once one of them is exceeded
+   */
+  record Binding(
+      String clusterId,
+      TopologyNode node,
+      @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable Map<String, Integer> expectedGenerations) {}
 
   private final Map<String, Binding> bindingsByKey = new TreeMap<>();
 
   static byte[] encodeCommand(String clusterId, TopologyNode node) {
-    return Json.toBytes(new Binding(clusterId, node));
+    return Json.toBytes(new Binding(clusterId, node, null));
+  }
+
+  /** Returns a command whose result is empty if any of {@code voters} has been replaced. */
+  static byte[] encodeMove(String clusterId, TopologyNode node, List<TopologyNode> voters) {
+    return Json.toBytes(
+        new Binding(
+            clusterId,
+            node,
+            voters.stream().collect(Collectors.toMap(TopologyNode::id, TopologyNode::generation))));
   }
 
   static TopologyNode decodeResult(byte[] result) {
@@ -36,7 +56,16 @@ public final class VoterStore implements ReplicatedState {
 
   @Override
   public synchronized byte[] applyCommand(byte[] command) {
-    return Json.toBytes(addBinding(Json.fromBytes(command, Binding.class)));
+    Binding binding = Json.fromBytes(command, Binding.class);
+    for (var expected :
+        Objects.requireNonNullElse(binding.expectedGenerations(), Map.<String, Integer>of())
+            .entrySet()) {
+      TopologyNode current = findVoter(binding.clusterId(), expected.getKey());
+      if (current != null && current.generation() > expected.getValue()) {
+        return new byte[0];
+      }
+    }
+    return Json.toBytes(addBinding(new Binding(binding.clusterId(), binding.node(), null)));
   }
 
   @Override

@@ -80,7 +80,7 @@ class NodeTlsTest {
 
     assertThat(link.deliverByte()).isTrue();
     assertThat(
-            NodeTls.getPeerNodeId(
+            second.getPeerNodeId(
                 link.server.pipeline().get(SslHandler.class).engine().getSession()))
         .isEqualTo("s0-a");
   }

@@ -19,6 +19,7 @@ final class InboundHandler extends SimpleChannelInboundHandler<Frame> {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundHandler.class);
 
   private final Set<String> peerIds;
+  private final NodeTls tls;
   private final MessageHandler handler;
   private final Incarnations incarnations;
   private @Nullable String peerId;
@@ -26,9 +27,11 @@ final class InboundHandler extends SimpleChannelInboundHandler<Frame> {
   /** Null until the keepalive with which a supported peer begins each connection. */
   private @Nullable Long incarnationId;
 
-  InboundHandler(Set<String> peerIds, Incarnations incarnations, MessageHandler handler) {
+  InboundHandler(
+      Set<String> peerIds, NodeTls tls, Incarnations incarnations, MessageHandler handler) {
     this.incarnations = incarnations;
     this.peerIds = peerIds;
+    this.tls = tls;
     this.handler = handler;
   }
 
@@ -82,7 +85,7 @@ final class InboundHandler extends SimpleChannelInboundHandler<Frame> {
   private String authenticatePeer(ChannelHandlerContext context) throws SSLPeerUnverifiedException {
     if (peerId == null) {
       String nodeId =
-          NodeTls.getPeerNodeId(context.pipeline().get(SslHandler.class).engine().getSession());
+          tls.getPeerNodeId(context.pipeline().get(SslHandler.class).engine().getSession());
       if (!peerIds.contains(nodeId)) {
         throw new SSLPeerUnverifiedException("node " + nodeId + " is not one of " + peerIds);
       }

@@ -78,7 +78,7 @@ public final class PeerTransport implements AutoCloseable {
     ChannelHandler initializer =
         createInitializer(
             channel -> tls.newPeerServerHandler(channel.alloc()),
-            () -> new InboundHandler(controlLinks.keySet(), incarnations, handler));
+            () -> new InboundHandler(controlLinks.keySet(), tls, incarnations, handler));
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoop)
