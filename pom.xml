@@ -138,6 +138,11 @@
         </exclusions>
       </dependency>
       <dependency>
+        <groupId>com.github.davidmoten</groupId>
+        <artifactId>aws-lightweight-client-java</artifactId>
+        <version>0.1.24</version>
+      </dependency>
+      <dependency>
         <groupId>com.zaxxer</groupId>
         <artifactId>HikariCP</artifactId>
         <version>7.1.0</version>
@@ -280,6 +285,8 @@
         <version>3.5.6</version>
         <configuration>
           <forkCount>${test.forkCount}</forkCount>
+          <!-- With the default of a quarter of the memory, four forks can exhaust the machine. -->
+          <argLine>-XX:ErgoHeapSizeLimit=8g</argLine>
           <systemPropertyVariables>
             <jqwik.database>target/jqwik-${surefire.forkNumber}.database</jqwik.database>
           </systemPropertyVariables>

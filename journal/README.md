@@ -23,7 +23,10 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Catching up from far behind](decisions/client-backpressure.md)
 - [The client's Netty and Jackson](decisions/client-dependencies.md)
 - [Compact frames](decisions/compact-frames.md)
+- [The cost of a read-back on gateways and consumers](decisions/hot-path.md)
+- [Row filters and column selection](decisions/selections.md)
 - [Choosing a replica, and hedged reads](decisions/client-routing.md)
+- [Gateway pools](decisions/gateway-pools.md)
 - [Routing by measured delay](decisions/routing-by-delay.md)
 - [Commit stalls](decisions/commit-stalls.md)
 - [Comparing and repairing copies](decisions/compare-and-repair.md)
@@ -38,6 +41,8 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Gaps in the fence and in GTID recovery](decisions/fencing-gaps.md)
 - [Separate machines, and direct connections against gateways](decisions/fleet.md)
 - [Flow control, clones and a stalled disk](decisions/flow-control.md)
+- [Commits through a lost zone, slow replicas and restarts](decisions/lost-zone.md)
+- [Primaries return to their zones](decisions/primary-placement.md)
 - [Flush pacing](decisions/flush-pacing.md)
 - [Pacing by the link's delay](decisions/link-pacing.md)
 - [Packets, rounds and CPU of a commit](decisions/commit-path.md)
@@ -50,6 +55,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Rows that do not fit the heap](decisions/large-row-limits.md)
 - [Start time, and 48 shards on one machine](decisions/launcher-and-local-cluster.md)
 - [The log fetch and the archive's units](decisions/log-fetch.md)
+- [The archive and restore to a point in time](decisions/point-in-time-restore.md)
 - [Where the time goes in the main job](decisions/main-job.md)
 - [One memory budget, without collections](decisions/memory-budget.md)
 - [The mixed benchmark](decisions/mixed-benchmark.md)
@@ -59,6 +65,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Operating from the manual](decisions/operator-trial.md)
 - [Overall design](decisions/overall-design.md)
 - [Recovering on a saturated link](decisions/overload-recovery.md)
+- [Overload control](decisions/overload-control.md)
 - [Peer capabilities](decisions/peer-capabilities.md)
 - [A primary without fsync](decisions/primary-without-fsync.md)
 - [The Python client](decisions/python-client.md)
@@ -71,6 +78,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [The cost of applying and tracking transactions](decisions/replica-apply-cost.md)
 - [Role state machine](decisions/role-state-machine.md)
 - [The row cache](decisions/row-cache.md)
+- [Replays whose rows have left the cache](decisions/uncached-replays.md)
 - [One row encoding for events, the cache and SQL](decisions/row-encoding.md)
 - [Keys, cascades and tokens that identify the right rows](decisions/row-identity.md)
 - [Can the tests fail?](decisions/safety-removals.md)
@@ -97,6 +105,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [`backup` took a node that had missed a restore for current](bugs/backup-of-old-history.md)
 - [`backup` certified a replaced machine's data as current](bugs/backup-of-replaced-machine.md)
 - [After a fork, a backup's token was invalid](bugs/backup-token-after-fork.md)
+- [The archive trusted one clock, one backup and one mount](bugs/archive-backup-selection.md)
 - [A blocked handler stopped more than its key](bugs/blocked-handlers.md)
 - [Commands that write bundles failed on a UTF-16 file](bugs/bundles-from-utf16-files.md)
 - [A cascade took a difference outside its mark](bugs/cascade-through-undecided-key.md)

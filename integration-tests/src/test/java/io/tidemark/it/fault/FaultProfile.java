@@ -20,6 +20,9 @@ enum FaultProfile {
   SLOW,
   /** Every second consumer discovers registered gateways. */
   POOLS,
+  ARCHIVE,
+  /** One shard, whose primary returns to its preferred zone after 1 s. */
+  ZONES,
   /** Each shard has an observer at a round trip of 80 ms. */
   OBSERVERS;
   private static final int SHARD_COUNT = 2;
@@ -43,6 +46,9 @@ enum FaultProfile {
           Stream.concat(ClientScenarios.listPoolFaults().stream(), Scenarios.listAll().stream())
               .toList());
     }
+    if (this == ZONES) {
+      return ZoneScenarios.listAll();
+    }
     if (this == OBSERVERS) {
       return new ArrayList<>(
           Stream.concat(ObserverScenarios.listAll().stream(), Scenarios.listAll().stream())
@@ -55,7 +61,7 @@ enum FaultProfile {
     if (this == SQL) {
       // That scenario expects an event at every position, and XA PREPARE has none.
       scenarios.removeIf(scenario -> scenario.name().equals("stalled-consumer"));
-    } else if (this != NODES) {
+    } else if (this != NODES && this != ARCHIVE) {
       scenarios.addAll(ClientScenarios.listAll());
       scenarios.addAll(Scenarios.listAdditional());
     }
@@ -68,6 +74,8 @@ enum FaultProfile {
       case PRODUCTION -> 10;
       // A shard's third handover waits a minute, and its fourth two.
       case SLOW -> 3;
+      // Each move doubles the wait for the next.
+      case ZONES -> 5;
       default -> 20;
     };
   }
@@ -93,12 +101,16 @@ enum FaultProfile {
                   "unlogged_http_reads",
                   "unlogged_sql_reads",
                   "unlogged_snapshot_batches");
+          case ARCHIVE -> List.of("counter_reads", "restored_tables");
           default -> List.of("counter_reads");
         });
     if (!hasExtendedChecks()) {
       // Elsewhere, reads of uncached tables suspend the batching that leaves MySQL behind the
       // cache.
-      names.add("queries_behind_cache");
+      // So do the counters' reads on shard 0.
+      if (getShardCount() > 1) {
+        names.add("queries_behind_cache");
+      }
     } else {
       Collections.addAll(names, "key_events", "single_server_reads");
       if (Runtime.version().feature() >= 21) {
@@ -127,12 +139,19 @@ enum FaultProfile {
         cluster.startClientNetwork(listJavaOptions());
         run.enableExtendedChecks();
       }
+      if (this == ARCHIVE) {
+        run.enableArchiveCheck();
+      }
       return run.runScenarios(scenarios);
     }
   }
 
+  private int getShardCount() {
+    return this == ZONES ? 1 : SHARD_COUNT;
+  }
+
   private boolean hasExtendedChecks() {
-    return this != NODES && this != SLOW && this != POOLS && this != OBSERVERS;
+    return !Set.of(NODES, SLOW, POOLS, ZONES, OBSERVERS, ARCHIVE).contains(this);
   }
 
   private TestCluster.Builder createBuilder() {
@@ -140,7 +159,7 @@ enum FaultProfile {
     // The log retains a few minutes, so later faults also meet snapshots and clones.
     TestCluster.Builder builder =
         TestCluster.builder()
-            .shardCount(SHARD_COUNT)
+            .shardCount(getShardCount())
             .setting("consensus.segment_bytes", 2 * scale + "MiB")
             .setting("consensus.retention_bytes", 48 * scale + "MiB")
             .mysqlOption("innodb_redo_log_capacity", 32 * scale + "M")
@@ -150,6 +169,15 @@ enum FaultProfile {
     }
     if (this == OBSERVERS) {
       builder.configure(ObserverScenarios::addObservers);
+    }
+    if (this == ARCHIVE) {
+      ArchiveCheck.enableArchive(builder);
+    }
+    if (this == ZONES) {
+      builder
+          .setting("placement.primary_zones", "b")
+          .setting("placement.balance_after", "1s")
+          .setting("role.slow_primary_timeout", "0s");
     }
     return this == EVICTION ? builder.setting("read.cache_bytes", "16KiB") : builder;
   }
@@ -165,7 +193,7 @@ enum FaultProfile {
   private LoadSettings createLoad(long seed) {
     LoadSettings small =
         LoadSettings.createSmall(
-            SHARD_COUNT, RATE_PER_SECOND, CONSUMER_COUNT, FaultRun.MAX_DURATION, seed);
+            getShardCount(), RATE_PER_SECOND, CONSUMER_COUNT, FaultRun.MAX_DURATION, seed);
     if (this != PRODUCTION) {
       return small;
     }

@@ -1,23 +1,15 @@
 package io.tidemark.it.selection;
 
-import static io.tidemark.it.selection.ReferenceSelection.selectRandom;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.client.ClientConfig;
 import io.tidemark.client.GroupAdmin;
 import io.tidemark.client.GroupConsumer;
-import io.tidemark.client.GroupOptions;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.it.support.Gateways;
-import io.tidemark.it.support.HttpEventStream;
 import io.tidemark.it.support.TestCluster;
-import io.tidemark.mysql.control.ChildProcesses;
-import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
@@ -30,75 +22,28 @@ import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.wire.ReadRequest;
-import java.net.URLEncoder;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs consumers with selections on one shard, directly and through a gateway with TLS. */
 @Timeout(300)
-class SelectionIT {
-  private static final String COLUMNS =
-      "(id INT PRIMARY KEY, tenant INT, status VARCHAR(10), total DECIMAL(6,2), note TEXT)";
-  private static final String SERIES =
-      "WITH RECURSIVE digits (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM digits WHERE n < 99),"
-          + " series (n) AS (SELECT 100 * a.n + b.n FROM digits a, digits b)";
-
-  @TempDir private static Path certificateDirectory;
-  private static TestCluster cluster;
-  private static Process gateway;
-  private static TidemarkClient client;
-  private static TidemarkClient gatewayClient;
-
-  @BeforeAll
-  static void startClusterAndGateway() throws Exception {
-    cluster = TestCluster.start(1);
-    Gateways.issueCertificate(cluster, certificateDirectory);
-    var address = new ClientConfig.Gateway("127.0.0.1:" + TestPorts.reservePort(), true);
-    gateway =
-        ChildProcesses.start(
-            Gateways.createProcessBuilder(
-                cluster,
-                address.address(),
-                cluster.getLogFile("s0-a").resolveSibling("gateway"),
-                "--http-port=" + TestPorts.reservePort(),
-                "--certificates=" + certificateDirectory));
-    cluster.executeSql(0, "CREATE DATABASE shop");
-    client = cluster.connectClient();
-    gatewayClient =
-        TidemarkClient.connect(cluster.getClientConfig().withGateways(List.of(address)));
-    Token token = cluster.getCommitToken(client, 0);
-    cluster.waitUntil(
-        "the gateway serves",
-        () -> {
-          var wait = gatewayClient.waitForTokenAsync(token, TestCluster.TIMEOUT);
-          return wait.handle((position, failure) -> failure == null).join();
-        });
-  }
-
-  @AfterAll
-  static void stopEverything() throws Exception {
-    gateway.destroyForcibly();
-    cluster.close();
-    client.close();
-    gatewayClient.close();
-  }
-
+class SelectionIT extends SelectionFixture {
   @Test
   void everySelectedStreamEqualsTheFilteredFullStreamAcrossDdlAndAFailover() throws Exception {
     List<String> tables = List.of("shop.first", "shop.second");
@@ -171,10 +116,10 @@ class SelectionIT {
         """
         [{"table": "shop.keyed", "where": {"tenant": [1, 2]}, "columns": ["status"]},
          {"table": "shop.keyless", "where": {"tenant": [1, 2]}, "columns": ["id"]}]""";
-    cluster.getCommitToken(client, 0);
+
     List<Long> keyedIds = new ArrayList<>();
     List<Long> keylessIds = new ArrayList<>();
-    StartPosition position = StartPosition.snapshot();
+    StartPosition position = StartPosition.snapshotAfter(cluster.getCommitToken(client, 0));
     for (int round = 0; position != null; round++) {
       try (Subscription subscription = subscribe(round, selection, position)) {
         List<ChangeEvent> rows = readSnapshotRows(subscription, 211);
@@ -199,13 +144,14 @@ class SelectionIT {
         0,
         "CREATE TABLE shop.busy " + COLUMNS,
         "INSERT shop.busy " + SERIES + " SELECT n, n % 7, 'NEW', 0, '' FROM series");
+
     String selection =
         "[{\"table\":\"shop.busy\",\"where\":{\"tenant\":[1,2]},\"changed\":[\"status\"]}]";
     try (Subscription subscription =
         client.subscribe(
             SubscriptionRequest.builder()
                 .select(Selection.parse(selection))
-                .from(StartPosition.snapshot())
+                .from(StartPosition.snapshotAfter(cluster.getCommitToken(client, 0)))
                 .bufferBytes(1)
                 .build())) {
       List<ChangeEvent> events = new ArrayList<>();
@@ -234,6 +180,7 @@ class SelectionIT {
   @Test
   void refusesAnInvalidSelectionAtTheStartByName() throws Exception {
     cluster.executeSql(0, "CREATE TABLE shop.quiet " + COLUMNS, "CREATE TABLE shop.heap (id INT)");
+    cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.heap", "0");
     Token token = cluster.getCommitToken(client, 0);
     Map<String, String> namesBySelection =
         Map.of(
@@ -312,6 +259,202 @@ class SelectionIT {
     }
   }
 
+  /** The column's type, the SQL of a matching and of another value, and the JSON of the filter. */
+  private static List<String[]> listTypeCases() {
+    return """
+        BOOLEAN                      | TRUE                  | FALSE                 | true
+        TINYINT                      | -128                  | 127                   | -128
+        MEDIUMINT UNSIGNED ZEROFILL  | 16777215              | 1                     | "16777215"
+        BIGINT                       | -9223372036854775808  | 0                     | -9223372036854775808
+        BIGINT UNSIGNED              | 18446744073709551615  | 18446744073709551614  | 18446744073709551615
+        BIGINT UNSIGNED              | 9223372036854775808   | 9223372036854775807   | "9223372036854775808"
+        BIGINT UNSIGNED              | 1000                  | 1                     | 1e3
+        BIT(1)                       | 1                     | 0                     | true
+        BIT(64)                      | 0xFFFFFFFFFFFFFFFF    | 1                     | "18446744073709551615"
+        YEAR                         | 2027                  | 2026                  | 2027
+        DECIMAL(10,2)                | 100                   | 10                    | 100
+        DECIMAL(10,2)                | 0                     | 0.01                  | "-0.0"
+        DECIMAL(10,4)                | -0.05                 | 0.05                  | -0.050000
+        DECIMAL(30,0)                | 1e20                  | 1                     | 100000000000000000000
+        DECIMAL(65,30)               | 1.5                   | 1.05                  | 1.5
+        FLOAT                        | 0.1                   | 0.2                   | 0.1
+        FLOAT(7,2)                   | 19.99                 | 19.98                 | 19.99
+        DOUBLE(10,2)                 | 1.14                  | 1.15                  | 1.1400000000000001
+        DOUBLE                       | 1e-300                | 0                     | 1e-300
+        DOUBLE                       | -0e0                  | 1                     | 0
+        FLOAT                        | ROUND(-0.2e0)         | 1                     | -0.0
+        CHAR(8)                      | 'a  '                 | 'A'                   | "a"
+        CHAR(8) CHARSET utf32        | 'é'                   | 'e'                   | "é"
+        VARCHAR(8)                   | 'a '                  | 'a'                   | "a "
+        VARCHAR(8)                   | ''                    | NULL                  | ""
+        VARCHAR(8)                   | NULL                  | 'null'                | null
+        VARCHAR(8) CHARSET latin1    | 'Zürich€'             | 'Zurich€'             | "Zürich€"
+        VARCHAR(8) CHARSET sjis      | '東京'                | '京都'                | "東京"
+        TEXT                         | '😀"'                 | '😁"'                 | "😀\\""
+        ENUM('new', 'Payé')          | 'payé'                | 'new'                 | "Payé"
+        ENUM('1', '0')               | '0'                   | '1'                   | "0"
+        SET('a', 'b')                | 'b,a'                 | 'a'                   | "a,b"
+        JSON                         | '[1,  2.5]'           | '[1]'                 | "[1, 2.5]"
+        DATE                         | '2027-01-31'          | '2027-01-30'          | "2027-01-31"
+        TIME(2)                      | '-100:00:00.5'        | '100:00:00.5'         | "-100:00:00.5"
+        TIME                         | '9:00'                | '9:01'                | "09:00:00"
+        DATETIME(6)                  | '2027-01-31'          | '2027-01-30'          | "2027-01-31T00:00:00"
+        TIMESTAMP(3)                 | '2027-01-31 09:00:00+02:00' | NULL            | "2027-01-31 07:00:00"
+        BINARY(4)                    | 'ab'                  | 'abc'                 | {"base64": "YWIAAA=="}
+        BLOB                         | ''                    | NULL                  | {"base64": ""}
+        """
+        .lines()
+        .map(line -> line.split(" *\\| ", -1))
+        .toList();
+  }
+
+  @Test
+  void whereMatchesTheStoredValueOfEveryTypeInEventsAndSnapshots() throws Exception {
+    List<String[]> cases = listTypeCases();
+    var definitions = new StringJoiner(", ");
+    var matchingValues = new StringJoiner(", ");
+    var otherValues = new StringJoiner(", ");
+    for (int index = 0; index < cases.size(); index++) {
+      definitions.add("größe" + index + " " + cases.get(index)[0]);
+      matchingValues.add(cases.get(index)[1]);
+      otherValues.add(cases.get(index)[2]);
+    }
+    cluster.executeSql(0, "CREATE TABLE shop.types (id INT PRIMARY KEY, " + definitions + ")");
+    Token start = cluster.getCommitToken(client, 0);
+    cluster.executeSql(
+        0, "INSERT shop.types VALUES (1, %s), (2, %s)".formatted(matchingValues, otherValues));
+    Token end = cluster.getCommitToken(client, 0);
+
+    var softly = new SoftAssertions();
+    for (int index = 0; index < cases.size(); index++) {
+      String selection =
+          "[{\"table\":\"shop.types\",\"where\":{\"GRÖßE%d\":%s}}]"
+              .formatted(index, cases.get(index)[3]);
+      try (Subscription snapshot = subscribe(index, selection, StartPosition.snapshotAfter(end))) {
+        softly
+            .assertThat(readSnapshotRows(snapshot, 2))
+            .extracting(row -> row.key().getLong(0))
+            .as("snapshot of %s", List.of(cases.get(index)))
+            .containsExactly(1L);
+      }
+      softly
+          .assertThat(readJsonUntil(subscribe(index, selection, StartPosition.after(start)), end))
+          .extracting(event -> event.at("/key/id").asInt())
+          .as("events of %s", List.of(cases.get(index)))
+          .containsExactly(1);
+    }
+    softly.assertAll();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          to_binary | VARCHAR(8)   | VARBINARY(8) | "PAID"                 | {"base64": "UEFJRA=="}
+          to_text   | VARBINARY(8) | VARCHAR(8)   | {"base64": "UEFJRA=="} | "PAID"
+          """)
+  void streamFailsAfterDdlBetweenTextAndBinary(
+      String name, String formerType, String newType, String formerValue, String newValue)
+      throws Exception {
+    String table = "shop." + name;
+    cluster.executeSql(
+        0, "CREATE TABLE %s (id INT PRIMARY KEY, status %s)".formatted(table, formerType));
+    StartPosition start = StartPosition.after(cluster.getCommitToken(client, 0));
+    cluster.executeSql(
+        0,
+        "INSERT " + table + " VALUES (1, 'PAID')",
+        "ALTER TABLE " + table + " MODIFY status " + newType,
+        "INSERT " + table + " VALUES (2, 'PAID')");
+    Token end = cluster.getCommitToken(client, 0);
+
+    String format = "[{\"table\":\"%s\",\"where\":{\"status\":%s}}]";
+    for (int index = 0; index < 2; index++) {
+      Subscription stream = subscribe(index, format.formatted(table, formerValue), start);
+      assertThatThrownBy(() -> readJsonUntil(stream, end)).hasMessageContaining("column 'status'");
+      StartPosition position = stream.getResumePositions().get(0);
+      Subscription resumed = subscribe(index, format.formatted(table, formerValue), position);
+      assertThatThrownBy(() -> readJsonUntil(resumed, end)).hasMessageContaining("column 'status'");
+      assertThat(readJsonUntil(subscribe(index, format.formatted(table, newValue), position), end))
+          .extracting(event -> event.at("/key/id").asInt())
+          .containsExactly(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          dropped | ALTER TABLE shop.dropped DROP tenant
+          renamed | ALTER TABLE shop.renamed RENAME COLUMN tenant TO owner
+          retyped | ALTER TABLE shop.retyped MODIFY tenant TEXT
+          swapped | RENAME TABLE shop.swapped TO shop.swapped_old, shop.swapped_new TO shop.swapped
+          """)
+  void streamFailsAfterDdlWithoutAFurtherRow(String name, String ddl) throws Exception {
+    String table = "shop." + name;
+    cluster.executeSql(
+        0,
+        "CREATE TABLE " + table + COLUMNS,
+        "CREATE TABLE " + table + "_new (id INT PRIMARY KEY)");
+    Token start = cluster.getCommitToken(client, 0);
+    String selection = "[{\"table\":\"%s\",\"where\":{\"tenant\":1}}]".formatted(table);
+    // This statement fits, also for a replay that finds the later definition when it checks it.
+    cluster.executeSql(
+        0,
+        "ALTER TABLE " + table + " ADD extra INT",
+        "INSERT "
+            + table
+            + " (id, tenant, note) "
+            + SERIES
+            + " SELECT n, 1, REPEAT('x', 500) FROM series WHERE n < 2000");
+    List<Subscription> streams = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      streams.add(subscribe(index, selection, StartPosition.after(start)));
+      streams.get(index).whenStarted().join();
+      if (index == 1) {
+        cluster.executeSql(0, ddl);
+      }
+    }
+
+    for (Subscription stream : streams) {
+      List<ChangeEvent> events = new ArrayList<>();
+      assertThatThrownBy(
+              () ->
+                  cluster.waitUntil(
+                      "the stream fails",
+                      () -> {
+                        events.addAll(stream.poll(Duration.ofMillis(100)));
+                        return false;
+                      }))
+          .hasMessageContaining("column 'tenant'");
+      assertThat(events).hasSize(2002);
+      assertThat(events.get(2001).ddl()).isEqualTo(ddl);
+    }
+    try (var lines = openHttpStream("s0-a", selection, start.toString())) {
+      for (int count = 0; count < 2002; count++) {
+        lines.readEvent();
+      }
+      assertThatThrownBy(lines::readEvent).hasMessageContaining("column 'tenant'");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "a schema has no ENUM labels", withExceptions = AssertionError.class)
+  void streamFailsAfterDdlThatRespellsASelectedEnumLabel() throws Exception {
+    cluster.executeSql(0, "CREATE TABLE shop.labels (id INT PRIMARY KEY, status ENUM('PAID'))");
+    StartPosition start = StartPosition.after(cluster.getCommitToken(client, 0));
+    cluster.executeSql(
+        0,
+        "ALTER TABLE shop.labels MODIFY status ENUM('paid')",
+        "INSERT shop.labels VALUES (1, 1)");
+    Token end = cluster.getCommitToken(client, 0);
+
+    String selection = "[{\"table\":\"shop.labels\",\"where\":{\"status\":\"PAID\"}}]";
+    Subscription stream = subscribe(0, selection, start);
+    assertThatThrownBy(() -> readJsonUntil(stream, end)).hasMessageContaining("column 'status'");
+  }
+
   @Test
   void readsReturnExactlyTheirColumnsWhateverRowTheClientHolds() throws Exception {
     cluster.executeSql(
@@ -349,6 +492,7 @@ class SelectionIT {
       }
     }
     String token = cluster.getCommitToken(client, 0).toString();
+    cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.items", "2");
     String body =
         "{\"token\":\"%s\",\"table\":\"shop.items\",\"keys\":[{\"id\":1}],\"columns\":%s}";
     assertThat(cluster.postJson("s0-a", "/v1/read", body.formatted(token, "[\"note\"]")).body())
@@ -409,8 +553,8 @@ class SelectionIT {
         0,
         "CREATE TABLE shop.`a b` (total DECIMAL(6,2), id INT UNSIGNED, PRIMARY KEY (id, total))",
         "CREATE TABLE shop.unkeyed (note TEXT)");
+    cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.unkeyed", "0");
     for (var replica : cluster.getReplicas(0)) {
-      cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.unkeyed", "0");
       HttpResponse<String> response =
           cluster.sendHttpRequest(cluster.newHttpRequest(replica.id(), "/v1/tables/shop.a%20b"));
       assertThat(Json.MAPPER.readTree(response.body()))
@@ -427,117 +571,5 @@ class SelectionIT {
     assertThat(sendGet("/v1/tables/shop.unkeyed?shard=7").statusCode()).isEqualTo(404);
     assertThat(sendGet("/v1/tables/shop").statusCode()).isEqualTo(400);
     assertThat(sendGet("/v1/tables/mysql.user").statusCode()).isBetween(403, 404);
-  }
-
-  private static void assertRefused(TableSelection table, String message) {
-    try (GroupConsumer member = joinGroup(table, new ArrayList<>())) {
-      assertThatThrownBy(member::awaitTermination).hasMessageContaining(message);
-    }
-  }
-
-  private static GroupConsumer joinGroup(TableSelection table, List<Long> ids) {
-    return client.joinGroup(
-        GroupOptions.of("jobs"),
-        SubscriptionRequest.builder().select(table).from(StartPosition.earliest()).build(),
-        event -> {
-          if (event.key() != null) {
-            ids.add(event.key().getLong(0));
-          }
-        });
-  }
-
-  private static void writeRandomRows(Random random, List<String> tables) throws Exception {
-    try (Connection connection = cluster.openPrimaryConnection(0);
-        Statement statement = connection.createStatement()) {
-      for (int count = 0; count < 150; count++) {
-        String table = selectRandom(random, tables);
-        String tenant = random.nextInt(8) == 0 ? "NULL" : String.valueOf(random.nextInt(4));
-        String status = "'" + selectRandom(random, ReferenceSelection.STATUSES) + "'";
-        String total = random.nextInt(3) + ".5";
-        int id = random.nextInt(30);
-        String assignment =
-            selectRandom(
-                random,
-                List.of(
-                    "tenant = " + tenant,
-                    "status = " + status,
-                    "total = " + total,
-                    "note = '" + count + "'"));
-        statement.execute(
-            switch (random.nextInt(8)) {
-              case 0 -> "DELETE FROM %s WHERE id = %d".formatted(table, id);
-              case 1 ->
-                  "UPDATE IGNORE %s SET id = %d WHERE id = %d"
-                      .formatted(table, random.nextInt(30), id);
-              case 2, 3, 4 ->
-                  "INSERT IGNORE %s (id, tenant, status, total) VALUES (%d, %s, %s, %s)"
-                      .formatted(table, id, tenant, status, total);
-              default ->
-                  "UPDATE %s SET %s WHERE id BETWEEN %d AND %d"
-                      .formatted(table, assignment, id, id + 3);
-            });
-      }
-    }
-  }
-
-  private static List<Long> listSelectedIds(int rowCount) {
-    return IntStream.range(0, rowCount)
-        .filter(id -> id % 7 == 1 || id % 7 == 2)
-        .asLongStream()
-        .boxed()
-        .toList();
-  }
-
-  /** Returns {@code maxCount} rows, or fewer if the snapshot ends. */
-  private static List<ChangeEvent> readSnapshotRows(Subscription subscription, int maxCount)
-      throws InterruptedException {
-    List<ChangeEvent> rows = new ArrayList<>();
-    while (rows.size() < maxCount) {
-      EventBatch batch = subscription.pollBatch(TestCluster.TIMEOUT);
-      batch.events().stream()
-          .filter(event -> event.operation() == Operation.READ)
-          .forEach(rows::add);
-      if (batch.snapshot() == null) {
-        break;
-      }
-    }
-    return rows.subList(0, Math.min(maxCount, rows.size()));
-  }
-
-  /** Reads until the stream has passed {@code end}, and closes it. */
-  private static List<JsonNode> readJsonUntil(Subscription subscription, Token end)
-      throws InterruptedException {
-    List<JsonNode> events = new ArrayList<>();
-    try (subscription) {
-      EventBatch batch;
-      do {
-        batch = subscription.pollBatch(TestCluster.TIMEOUT);
-        batch.events().forEach(event -> events.add(ReferenceSelection.toJson(event)));
-      } while (end.isAfter(batch.resumeToken()));
-    }
-    return events;
-  }
-
-  private static TidemarkClient selectClient(int index) {
-    return index % 2 == 0 ? client : gatewayClient;
-  }
-
-  private static Subscription subscribe(int index, String selection, StartPosition start) {
-    return selectClient(index)
-        .subscribe(
-            SubscriptionRequest.builder().select(Selection.parse(selection)).from(start).build());
-  }
-
-  private static HttpEventStream openHttpStream(String nodeId, String selection, String from)
-      throws Exception {
-    return HttpEventStream.open(cluster, nodeId, formatQuery(selection, from));
-  }
-
-  private static String formatQuery(String selection, String from) {
-    return "select=" + URLEncoder.encode(selection, UTF_8) + "&from=" + from;
-  }
-
-  private static HttpResponse<String> sendGet(String pathAndQuery) throws Exception {
-    return cluster.sendHttpRequest(cluster.newHttpRequest("s0-a", pathAndQuery));
   }
 }

@@ -12,6 +12,8 @@ import io.tidemark.server.change.EffectEncoder;
 import io.tidemark.server.delivery.Delivery;
 import io.tidemark.server.delivery.EventFormat;
 import io.tidemark.server.delivery.EventSource;
+import io.tidemark.server.delivery.SchemaCheckedSubscription;
+import io.tidemark.server.delivery.ServerSubscription;
 import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.security.Principal;
 import java.util.ArrayList;
@@ -27,11 +29,19 @@ final class ConnectionSubscriptions {
   /** Bounds how long one subscriber that is catching up occupies the event loop. */
   private static final int MAX_FRAME_BYTES = 256 << 10;
 
+  /**
+   * About 800 events. A client returns a frame's credit before it starts the frame's read-backs, so
+   * a frame must be small beside the client's window.
+   */
+  private static final int MAX_KEYS_ONLY_FRAME_BYTES = 32 << 10;
+
   private final class OpenSubscription implements AdmittedSubscription.Backpressure {
     final int id;
     final int shard;
+    final int maxFrameBytes;
     final AtomicBoolean isPollScheduled = new AtomicBoolean();
-    final AdmittedSubscription cursor;
+    final AdmittedSubscription admitted;
+    final ServerSubscription cursor;
     final @Nullable EffectEncoder effectEncoder;
     long creditBytes;
     boolean isClosed;
@@ -42,6 +52,7 @@ final class ConnectionSubscriptions {
     OpenSubscription(Message.Subscribe request) {
       id = request.id();
       shard = request.shard();
+      maxFrameBytes = request.keysOnly() ? MAX_KEYS_ONLY_FRAME_BYTES : MAX_FRAME_BYTES;
       creditBytes = request.creditBytes();
       EventFormat format =
           connection.getClientCapabilities().hasCapability(Capability.COMPACT_EVENTS)
@@ -63,7 +74,10 @@ final class ConnectionSubscriptions {
               /* summarizesLargeTransactions= */ effectEncoder != null,
               quotaKey != null && quotaKey.id() == id ? quotaKey.keyName() : principal.getName(),
               request.selection());
-      cursor = group.context.admission().subscribe(events, parameters, this, this::schedulePoll);
+      admitted = group.context.admission().subscribe(events, parameters, this, this::schedulePoll);
+      cursor =
+          SchemaCheckedSubscription.wrapSubscription(
+              admitted, parameters, group.createReads(shard));
     }
 
     @Override
@@ -158,7 +172,7 @@ final class ConnectionSubscriptions {
 
   /** Returns whether a subscription is far behind or in a snapshot. */
   boolean hasReplay() {
-    return subscriptions.stream().anyMatch(subscription -> subscription.cursor.isReplaying());
+    return subscriptions.stream().anyMatch(subscription -> subscription.admitted.isReplaying());
   }
 
   /** Adds cache effects to the subscription {@code id}, which is about to be opened. */
@@ -219,7 +233,8 @@ final class ConnectionSubscriptions {
     }
     try {
       Delivery delivery =
-          subscription.cursor.poll((int) Math.min(MAX_FRAME_BYTES, subscription.creditBytes));
+          subscription.cursor.poll(
+              (int) Math.min(subscription.maxFrameBytes, subscription.creditBytes));
       if (delivery == null) {
         return false;
       }

@@ -99,6 +99,7 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
         new ShardReader(
             this, assembler, this, /* overlay= */ null, settings, System::nanoTime, registry);
     reader.setCacheOwner(owner);
+    reader.scheduleExpiry(scheduler);
     reader.forwardReplays((requests, position) -> readUpstream(requests, position, Map.of()));
   }
 
@@ -318,6 +319,12 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
   @Override
   public NodeRole getRole() {
     return watermarks.visible().get() == Watermark.UNKNOWN ? NodeRole.RECOVERING : NodeRole.REPLICA;
+  }
+
+  /** Without it, a read of a newer position is refused at once, and its client moves. */
+  @Override
+  public boolean hasLeader() {
+    return isLive();
   }
 
   @Override

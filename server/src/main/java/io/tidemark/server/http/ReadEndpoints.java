@@ -114,7 +114,7 @@ record ReadEndpoints(ShardDirectory shards, AdmissionController admission) {
 
   private CompletableFuture<MultiReadResult> readRows(
       ApiRequest request, Token token, List<ReadRequest> requests, Duration timeout) {
-    admission.getUsage(request.getPrincipal().getName()).admitRead(ReadRequest.countKeys(requests));
+    admission.getUsage(request.getPrincipal()).admitRead(ReadRequest.countKeys(requests));
     return routeRequest(
         shards.getLocalShards().findReads(token),
         reads ->
@@ -124,7 +124,10 @@ record ReadEndpoints(ShardDirectory shards, AdmissionController admission) {
                     token,
                     ReadRequest.removeColumns(requests),
                     Math.max(0, timeout.toMillis()))
-                .thenApply(result -> ReadRequest.projectResults(requests, result)),
+                .thenApply(
+                    result ->
+                        ReadRequest.projectResults(
+                            requests, result, shards.getMemory().getLargeRows()::allocateEncoding)),
         () -> shards.getClient(request).readAsync(token, requests, getForwardingTimeout(timeout)));
   }
 

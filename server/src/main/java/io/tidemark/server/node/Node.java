@@ -11,6 +11,8 @@ import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.admin.AdminServices;
 import io.tidemark.server.admin.ShardMonitor;
 import io.tidemark.server.admission.AdmissionController;
+import io.tidemark.server.archive.service.ArchiveContext;
+import io.tidemark.server.archive.service.ArchiveService;
 import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
 import io.tidemark.server.binary.ServedShard;
@@ -40,12 +42,13 @@ import io.tidemark.server.observer.ObserverConsensus;
 import io.tidemark.server.observer.ObserverRegistry;
 import io.tidemark.server.pacing.PacingController;
 import io.tidemark.server.placement.ConfiguredPlacement;
+import io.tidemark.server.quarantine.QuarantineEnd;
 import io.tidemark.server.read.LocalReadService;
+import io.tidemark.server.repair.QuarantineEndStore;
 import io.tidemark.server.repair.RepairContext;
 import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.role.DiskProbe;
 import io.tidemark.server.role.DiskWatchdog;
-import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.role.RoleContext;
 import io.tidemark.server.role.RoleThread;
 import io.tidemark.server.security.ApiKeys;
@@ -53,6 +56,7 @@ import io.tidemark.server.security.CertificateFiles;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.server.snapshot.SnapshotService;
 import io.tidemark.server.supervisor.BinlogRotator;
+import io.tidemark.server.supervisor.ClonePreemption;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
 import io.tidemark.server.supervisor.RedoLogSyncer;
 import io.tidemark.server.supervisor.SupervisedMysql;
@@ -92,6 +96,7 @@ public final class Node implements AutoCloseable {
   private final ObserverRegistry observers;
   private final Watermarks watermarks = new Watermarks();
   private final GroupStore groupStore = new GroupStore();
+  private final QuarantineEndStore quarantineEnds = new QuarantineEndStore();
   private final ServingState servingState = new ServingState();
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -139,7 +144,7 @@ public final class Node implements AutoCloseable {
 
     Map<String, ReplicatedState> states = new HashMap<>(admin.getReplicatedStates());
     states.put(GroupStore.STATE_NAME, groupStore);
-
+    states.put(QuarantineEnd.STATE_NAME, quarantineEnds);
     Membership membership = config.isVoter() ? startVoter(states) : startObserver(states);
     Consensus consensus = membership.consensus();
     SupervisedMysql mysql =
@@ -191,6 +196,7 @@ public final class Node implements AutoCloseable {
     startTimer("disk-watchdog", DiskWatchdog.CHECK_INTERVAL, diskWatchdog::checkDisk);
     addComponent(new MachineProbe(consensus, mysql, settings.role().mysqlTimeout(), registry))
         .start();
+    startClonePreemption(consensus, observers, mysql.getEndpoint());
     startTimer("binlog-purge", BINLOG_PURGE_INTERVAL, mysql::purgeBinlog);
     var rotator =
         new BinlogRotator(
@@ -211,8 +217,14 @@ public final class Node implements AutoCloseable {
 
   private Membership startVoter(Map<String, ReplicatedState> states) throws IOException {
     var consensusConfig = ConsensusConfig.of(config, settings.consensus(), admin::getRaftAddress);
+    if (settings.archive().isEnabled()) {
+      watermarks.setArchivedIndex(0);
+    }
     RaftConsensus consensus =
         addComponent(RaftConsensus.start(consensusConfig, tls, watermarks, states, registry));
+    if (settings.archive().isEnabled()) {
+      startArchive(consensus);
+    }
     return new Membership(
         consensus,
         router -> {
@@ -243,7 +255,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void startListeners(
-      Membership membership, MysqlEndpoint mysql, NodeControl control, RepairService repairs)
+      Membership membership, MysqlEndpoint mysql, LocalNodeControl control, RepairService repairs)
       throws IOException {
     NodeSpec self = config.self();
     Consensus consensus = membership.consensus();
@@ -279,7 +291,11 @@ public final class Node implements AutoCloseable {
             servingState,
             List.of(
                 ServedShard.ofNode(
-                    reads, events, groups::handleRequest, self.getMysqlAddress().toString())),
+                    reads,
+                    events,
+                    groups::handleRequest,
+                    control.flow()::checkJobThrottle,
+                    self.getMysqlAddress().toString())),
             /* gainsShards= */ false,
             memory,
             pacing,
@@ -324,6 +340,28 @@ public final class Node implements AutoCloseable {
         settings.stream(),
         memory,
         registry);
+  }
+
+  private void startClonePreemption(
+      Consensus consensus, ObserverRegistry observers, MysqlEndpoint mysql) {
+    if (config.isVoter()) {
+      var preemption = new ClonePreemption(consensus, observers, mysql);
+      startTimer("clone-preemption", ClonePreemption.CHECK_INTERVAL, preemption::checkVoters);
+    }
+  }
+
+  private void startArchive(RaftConsensus consensus) throws IOException {
+    var context =
+        new ArchiveContext(
+            admin::getNodeConfig,
+            settings.archive(),
+            settings.storage().cloneBytesPerSecond(),
+            consensus,
+            consensus.getCommittedEntries(),
+            watermarks,
+            servingState,
+            quarantineEnds);
+    addComponent(new ArchiveService(context, registry));
   }
 
   private void lockDataDirectory() throws IOException {

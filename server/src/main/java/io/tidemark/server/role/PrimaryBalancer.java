@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves the primary role to the shard's {@linkplain PrimaryPlacement preferred node}, by an
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/primary-placement.md. For the role thread, except where noted.
  */
 final class PrimaryBalancer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryBalancer.class);
+
   /** An attempt ends after this time, so that writes never wait for a longer backlog. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(250);
 
@@ -67,7 +71,8 @@ final class PrimaryBalancer {
   }
 
   /**
-   * Records that an operator's switchover, to {@code targetId} if given, has ended {@code term}.
+   * Records that an operator's switchover, to {@code targetId} if given, was served in {@code
+   * term}.
    */
   void holdPrimary(long term, @Nullable String targetId) {
     hold.startHold(new PlacementStatus.Hold(term, targetId));
@@ -120,7 +125,7 @@ final class PrimaryBalancer {
 
   private RoleState runAttempt(RoleState state, String preferredId) throws DatabaseException {
     if (attemptDeadline.hasPassed()) {
-      hasLongSession = context.fence().hasSessionOlderThan(MAX_SESSION_AGE);
+      hasLongSession = mayHaveLongSession();
       attemptDeadline = context.startDeadline(ATTEMPT_TIMEOUT);
       switchover =
           hasLongSession
@@ -139,6 +144,16 @@ final class PrimaryBalancer {
     return next;
   }
 
+  /** The query can fail on a healthy server, as for a statement's character outside utf8mb3. */
+  private boolean mayHaveLongSession() {
+    try {
+      return context.fence().hasSessionOlderThan(MAX_SESSION_AGE);
+    } catch (DatabaseException e) {
+      LOGGER.info("Deferring the move to the preferred primary: {}", e.getMessage());
+      return true;
+    }
+  }
+
   private @Nullable String findReasonToWait(Duration balanceAfter) {
     long nowNs = context.clockNs().getAsLong();
     if (nowNs - lastMoveNs >= balanceAfter.toNanos() << (MAX_DOUBLING_COUNT + 1)) {
@@ -153,7 +168,7 @@ final class PrimaryBalancer {
     }
     if (nowNs - stableSinceNs
         < balanceAfter.toNanos() << Math.min(recentMoveCount, MAX_DOUBLING_COUNT)) {
-      return "until all nodes have served for a while";
+      return "until all nodes have served for a while, on one MySQL version";
     }
     if (target == null) {
       return "until it has the same release, topology and placement settings";

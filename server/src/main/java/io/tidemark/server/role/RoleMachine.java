@@ -102,9 +102,11 @@ public final class RoleMachine {
     }
     RoleState previous = state;
     state = request.runStep(state);
+    boolean isPinned =
+        request.hasTarget(context.nodeId())
+            && !context.nodeId().equals(context.getPlacement().preferredNodeId());
     if (previous instanceof Primary primary
-        && request.hasTransferred()
-        && !state.equals(previous)) {
+        && (isPinned || (request.hasTransferred() && !state.equals(previous)))) {
       balancer.holdPrimary(primary.getTerm(), request.getRequestedId());
     }
     state = balancer.runStep(state, /* isOtherSwitchoverRunning= */ true);
@@ -145,7 +147,7 @@ public final class RoleMachine {
   public String describe() {
     String failure = context.consensus().getState().failure();
     return state.describe()
-        + balancer.describe()
+        + (state instanceof Primary ? balancer.describe() : "")
         + (failure == null ? "" : "; Raft storage failed: " + failure);
   }
 
@@ -242,7 +244,7 @@ public final class RoleMachine {
         || state.equals(AwaitingOperator.FOREIGN_DATA)) {
       redundancy.markDataUnusable();
     }
-    redundancy.publishState();
+    redundancy.publishState(state);
     servingState.update(role, !leaderDeadline.hasPassed());
     context.getLocalState().setRole(role, state.canRecoverLocally());
     String description = describe();

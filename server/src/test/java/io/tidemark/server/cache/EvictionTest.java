@@ -6,9 +6,14 @@ import static io.tidemark.server.read.TestShard.TABLE;
 import static io.tidemark.server.read.TestShard.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.mysql.catalog.CachePolicy;
+import io.tidemark.mysql.charset.Collation;
+import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.EncodedValues;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.change.CacheEffect.PutRow;
 import io.tidemark.server.change.DecodedTransaction;
 import java.util.ArrayList;
@@ -21,6 +26,7 @@ import org.junit.jupiter.api.Test;
 
 class EvictionTest {
   private static final int CAPACITY_BYTES = 1 << 18;
+  private static final int LIVE_ROW_COUNT = 500;
 
   private final Map<Long, DecodedTransaction> transactions = new HashMap<>();
   private final RowCache cache = new RowCache(CAPACITY_BYTES, transactions::get);
@@ -32,16 +38,13 @@ class EvictionTest {
 
   @Test
   void replayEvictsNoLiveRow() {
-    long[] liveIds = LongStream.range(0, 500).toArray();
+    long[] liveIds = LongStream.range(0, LIVE_ROW_COUNT).toArray();
     for (long id : liveIds) {
       commitRows(Row.of(SCHEMA, id, "live"));
     }
 
     for (long id = 0; id < 100_000; id++) {
-      Row[] rows = {Row.of(SCHEMA, id, id < liveIds.length ? "live" : "replayed")};
-      cache.completeFill(
-          cache.beginFill(TABLE, createKeys(id), /* isLive= */ false),
-          new RowSet(SCHEMA, POLICY, rows, cache.getPosition()));
+      loadRow(id, /* isLive= */ false);
     }
 
     assertThat(cache.findRows(TABLE, createKeys(liveIds), 0)).isNotNull();
@@ -92,6 +95,83 @@ class EvictionTest {
     assertThat(isUnchanged(1, position, 0)).isFalse();
   }
 
+  /** A gateway waits on a node for the position of a last change. */
+  @Test
+  void changeThatAForkHasLostIsNoKeysLastChange() {
+    for (long id = 1; id < 10_000; id++) {
+      commitRows(Row.of(SCHEMA, id, "lost"));
+    }
+
+    cache.handleInvalidation();
+    transactions.clear();
+    cache.prepareVisible(0);
+    commitRows(Row.of(SCHEMA, 0, "defines the table"));
+
+    assertThat(cache.getPosition()).isOne();
+    assertThat(LongStream.range(1, 50_000).boxed())
+        .filteredOn(id -> cache.findLastChanges(TABLE, createKeys(id)) != null)
+        .isEmpty();
+  }
+
+  @Test
+  void rowExpiresUnlessItIsWrittenOrLoadedAgain() {
+    long position = commitRows(Row.of(SCHEMA, 1, "old"), Row.of(SCHEMA, 2, "old"));
+    loadRow(3, /* isLive= */ true);
+    loadRow(4, /* isLive= */ false);
+    for (int step = 1; step < RowCache.AGE_STEP_COUNT; step++) {
+      cache.advanceAge();
+    }
+    assertThat(cache.findRows(TABLE, createKeys(1, 2, 3, 4), 0)).isNotNull();
+    commitRows(Row.of(SCHEMA, 2, "new"));
+
+    cache.advanceAge();
+
+    assertThat(LongStream.of(1, 3, 4).mapToObj(this::restoreRow)).containsOnlyNulls();
+    assertThat(isUnchanged(1, position, 0)).isFalse();
+    loadRow(3, /* isLive= */ true);
+    assertThat(cache.findRows(TABLE, createKeys(2, 3), 0)).isNotNull();
+  }
+
+  /** MySQL can have a further matching row that no event has announced. */
+  @Test
+  void whereEntryExpiresAlthoughTheLogRewritesIt() {
+    Column queue = new Column("queue", ColumnType.BIGINT, false, false, 0, 0);
+    var schema = new TableSchema(TABLE, List.of(SCHEMA.getColumn(0), queue), List.of(0));
+    CachePolicy policy = CachePolicy.of(schema, index -> Collation.UNKNOWN);
+    Key values = Key.wrap(Key.of(7).toByteArray(), List.of("queue"));
+    Runnable loadEntry =
+        () ->
+            cache.completeWhereFill(
+                cache.beginFill(TABLE, List.of()),
+                values,
+                new RowSet(schema, policy, new Row[0], cache.getPosition()),
+                cache.getPosition());
+    Row row = Row.of(schema, 1, 7);
+    List<PutRow> insertAndDelete =
+        List.of(
+            new PutRow(schema, policy, row.getKey(), null, row),
+            new PutRow(schema, policy, row.getKey(), row, null));
+    commitPuts(insertAndDelete);
+    loadEntry.run();
+
+    for (int step = 0; step < RowCache.AGE_STEP_COUNT; step++) {
+      commitPuts(insertAndDelete);
+      assertThat(cache.findWhere(TABLE, values, 0)).isNotNull();
+      cache.advanceAge();
+    }
+
+    assertThat(cache.findWhere(TABLE, values, 0)).isNull();
+    loadEntry.run();
+    assertThat(cache.findWhere(TABLE, values, 0)).isNotNull();
+  }
+
+  private void loadRow(long id, boolean isLive) {
+    Row[] rows = {Row.of(SCHEMA, id, id < LIVE_ROW_COUNT ? "live" : "replayed")};
+    cache.completeFill(
+        cache.beginFill(TABLE, createKeys(id), isLive),
+        new RowSet(SCHEMA, POLICY, rows, cache.getPosition()));
+  }
+
   private RowSet restoreRow(long id) {
     assertThat(cache.findRows(TABLE, createKeys(id), 0)).isNull();
     return cache.restoreRows(TABLE, createKeys(id), 0, transactions::get);
@@ -115,11 +195,15 @@ class EvictionTest {
   }
 
   private long commitRows(Row... rows) {
-    long position = transactions.size() + 1L;
     List<PutRow> puts = new ArrayList<>();
     for (Row row : rows) {
       puts.add(new PutRow(SCHEMA, POLICY, row.getKey(), null, row));
     }
+    return commitPuts(puts);
+  }
+
+  private long commitPuts(List<PutRow> puts) {
+    long position = transactions.size() + 1L;
     transactions.put(position, new DecodedTransaction(position, puts));
     cache.prepareVisible(position);
     return position;

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ final class NodeSet {
   private long firstConnectWaitStartNs;
   private long nextReplacementNs;
   private boolean isLocalReplicaFirst;
+  private @Nullable IntFunction<Router> nodeRouters;
 
   NodeSet(Connector connector, TickClock clock, Runnable onStateChange) {
     this.connector = connector;
@@ -69,6 +71,7 @@ final class NodeSet {
   /** Replaces the servers. Unchanged ones keep their connections. */
   void setServers(List<Server> servers, @Nullable String clientZone) {
     int removedMask = pool.setServers(servers, clientZone);
+    health.setLocalCapacityFraction(pool.computeLocalCapacityFraction());
     int addedMask = pool.assignSpares(clock.getTimeNs());
     NodeLink[] previousLinks = links.clone();
     linkMask = (linkMask & ~removedMask) | addedMask;
@@ -96,8 +99,36 @@ final class NodeSet {
     onStateChange.run();
   }
 
+  /**
+   * Sets each shard's router of nodes, which decides on what these gateways reject or find too
+   * large, or null if that fails.
+   */
+  void setNodeFallback(@Nullable IntFunction<Router> routers) {
+    nodeRouters = routers;
+  }
+
+  boolean hasNodeFallback() {
+    return nodeRouters != null;
+  }
+
+  /** Returns whether the nodes may serve what has failed here with {@code error}. */
+  boolean exceedsGatewayLimit(TidemarkException error) {
+    return hasNodeFallback() && error.getCode() == ErrorCode.REQUEST_TOO_LARGE;
+  }
+
+  /** Returns the connected router of the nodes of {@code shard}; see {@link #hasNodeFallback}. */
+  Router connectNodeRouter(int shard) {
+    Router router = Objects.requireNonNull(nodeRouters).apply(shard);
+    router.connectOnce();
+    return router;
+  }
+
   void setLocalReplicaFirst(boolean value) {
     isLocalReplicaFirst = value;
+  }
+
+  long countPreferredServers() {
+    return pool.countPreferredServers();
   }
 
   NodeSelector getSelector() {

@@ -9,18 +9,24 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends one node set's requests, and retries, hedges and expires them. A request has no timer of
  * its own; {@link #processCalls} visits all of them. Confined to the client's event loop.
  */
 final class RequestDispatcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
+  private static final long LOG_INTERVAL_NS = MILLISECONDS.toNanos(60_000);
+
   // A node lags if it has not answered this long after another node answered the same request. Each
   // client draws its own threshold, so that a short stall moves only some of a replica's clients.
   private static final long MIN_LAG_THRESHOLD_NS = MILLISECONDS.toNanos(250);
@@ -44,8 +50,14 @@ final class RequestDispatcher {
   /** Shared by the calls that have had no failure, and never modified. */
   private final RetryState initialRetryState = new RetryState();
 
+  /** The shards for which every usable node has refused a call that has not succeeded since. */
+  private final BitSet refusedShards = new BitSet();
+
+  private final BitSet servedShards = new BitSet();
+
   private int hedgeBudget = MAX_HEDGE_BUDGET;
   private long oldestCallAgeNs;
+  private long nextLogTimeNs = System.nanoTime();
 
   /**
    * The last call whose hedge won. Until its first node answers too, new requests avoid that node,
@@ -104,6 +116,20 @@ final class RequestDispatcher {
     }
   }
 
+  boolean hasRefusedCall(int shard) {
+    return refusedShards.get(shard);
+  }
+
+  boolean hasServedCall(int shard) {
+    return servedShards.get(shard);
+  }
+
+  /** Resets {@link #hasRefusedCall} and {@link #hasServedCall}. */
+  void clearOutcomes(int shard) {
+    servedShards.clear(shard);
+    refusedShards.clear(shard);
+  }
+
   void failCalls(TidemarkException error) {
     for (int remainingCount = calls.size(); remainingCount > 0; remainingCount--) {
       calls.remove().fail(error);
@@ -113,6 +139,16 @@ final class RequestDispatcher {
   private long advanceDeadlineClock(long nowNs) {
     deadlineClock.advanceTime(nowNs);
     return deadlineClock.getTimeNs();
+  }
+
+  private void logPrimaryUse(int shard, @Nullable TidemarkException lastError, long nowNs) {
+    if (nowNs - nextLogTimeNs >= 0) {
+      nextLogTimeNs = nowNs + LOG_INTERVAL_NS;
+      LOGGER.info(
+          "Reading from the primary of shard {}: {}",
+          shard,
+          lastError == null ? "no replica serves" : lastError.getMessage());
+    }
   }
 
   private int getStalledMask() {
@@ -185,12 +221,20 @@ final class RequestDispatcher {
       int node = selectNode();
       if (node == NodeSelector.NO_NODE) {
         if (!isHedge && retryState.hasFailures()) {
+          if (retryState.hasFailedOnAll(nodes.getSelector().getUsableMask())) {
+            refusedShards.set(shard);
+          }
           nextActionNs = nowNs + retryState.endRound();
         }
         return;
       }
       if (isOverloadRetry() && !pending.getRetryBudget().tryStartRetry(nowNs)) {
         return;
+      }
+      if (node == nodes.getSelector().getPrimaryNode()
+          && !request.requiresPrimary()
+          && !request.mayBypassLag()) {
+        logPrimaryUse(shard, lastError, nowNs);
       }
       hedgeBudget -= isHedge ? HEDGE_COST : 0;
       inFlightMask |= 1 << node;
@@ -226,6 +270,10 @@ final class RequestDispatcher {
       } else if (calls.peek() == this) {
         calls.remove(); // Results mostly arrive in order, so most calls need no visit.
       }
+      servedShards.set(shard);
+      if (lastError != null) {
+        refusedShards.clear(shard);
+      }
       pendingFuture = null;
       pending.getRetryBudget().recordSuccess(isOverloadRetry());
       pending.finishRequest();
@@ -235,7 +283,9 @@ final class RequestDispatcher {
     @Override
     public void onFailure(Connection connection, TidemarkException error) {
       inFlightMask &= ~(1 << connection.getNode());
-      if (!error.isRetryable()) {
+      if (nodes.exceedsGatewayLimit(error)) {
+        transferTo(nodes.connectNodeRouter(shard).dispatcher);
+      } else if (!error.isRetryable()) {
         fail(error);
       } else if (pendingFuture != null) {
         retryState = lastError == null ? new RetryState() : retryState;

@@ -21,6 +21,9 @@ final class ShardRoute {
   private static final long MIN_RETURN_DELAY_NS = SECONDS.toNanos(2);
   private static final long MAX_RETURN_DELAY_NS = SECONDS.toNanos(10);
 
+  /** How many of a replica's clients an idle gateway takes per return delay. */
+  private static final double RETURN_COUNT_PER_GATEWAY = 3;
+
   private static final long NO_FAILURE = Long.MAX_VALUE;
 
   final Router nodeRouter;
@@ -92,8 +95,32 @@ final class ShardRoute {
     if (!gateways.hasActiveServer()) {
       postponeReturn();
     } else if (clock.getTimeNs() >= returnNs) {
-      moveTo(gateways);
+      if (ThreadLocalRandom.current().nextDouble() < computeReturnProbability(gateways.nodes)) {
+        moveTo(gateways);
+      } else {
+        requestLoads(gateways.nodes);
+        postponeReturn();
+      }
     }
+  }
+
+  /** Refreshes the inputs of {@link #computeReturnProbability} that no probe round updates. */
+  private void requestLoads(NodeSet gateways) {
+    gateways.getHealth().requestActiveLoad(shard);
+    NodeHealth replicaHealth = nodeRouter.nodes.getHealth();
+    if (!replicaHealth.hasTraffic(!streams.isEmpty())) {
+      replicaHealth.requestActiveLoad(shard);
+    }
+  }
+
+  private double computeReturnProbability(NodeSet gateways) {
+    int replica = nodeRouter.nodes.getSelector().getActiveNode();
+    if (replica == NodeSelector.NO_NODE) {
+      return 1;
+    }
+    int clientCount = Math.max(1, nodeRouter.nodes.getHealth().getClientCount(replica));
+    double capacity = RETURN_COUNT_PER_GATEWAY * gateways.countPreferredServers();
+    return capacity * gateways.getHealth().computeActiveHeadroom() / clientCount;
   }
 
   private Router useTarget() {
@@ -110,20 +137,28 @@ final class ShardRoute {
         || (request instanceof Request.Wait && (mode == Mode.DISCOVERED || mode == Mode.UNKNOWN));
   }
 
-  /** A failure ends only when a gateway accepts a stream, so that a failed return is brief. */
+  /**
+   * A failure ends only when a gateway serves a stream or read, so that a failed return is brief.
+   */
   private void checkPool(Router gateways) {
-    boolean isServed = streams.isEmpty();
-    boolean isRefused = false;
+    boolean isRefused = streams.isEmpty() && gateways.dispatcher.hasRefusedCall(shard);
+    boolean isServed = streams.isEmpty() && !isRefused && gateways.dispatcher.hasServedCall(shard);
+    boolean needsNodes = false;
     for (ShardStream stream : streams) {
+      needsNodes |= stream.needsNodes();
       isServed |= stream.isServed();
       isRefused |= stream.isRefused();
     }
-    if (isServed && gateways.hasActiveServer()) {
+    NodeSelector selector = gateways.nodes.getSelector();
+    if (needsNodes) {
+      fallBack();
+    } else if (isServed && gateways.hasActiveServer()) {
       hasPoolServed = true;
       failureStartNs = NO_FAILURE;
-    } else if (isRefused || !gateways.nodes.getSelector().hasReplica(0)) {
+    } else if (isRefused || !(gateways.hasActiveServer() || selector.hasPendingFirstConnect())) {
       failureStartNs = Math.min(failureStartNs, clock.getTimeNs());
-      boolean isImmediate = mode == Mode.DISCOVERED && !hasPoolServed;
+      boolean isMerelySilent = !isRefused && selector.hasReplica(0);
+      boolean isImmediate = mode == Mode.DISCOVERED && !hasPoolServed && !isMerelySilent;
       if (isImmediate || clock.getTimeNs() - failureStartNs >= FALLBACK_DELAY_NS) {
         fallBack();
       }
@@ -153,6 +188,7 @@ final class ShardRoute {
       return;
     }
     newTarget.connectOnce();
+    newTarget.dispatcher.clearOutcomes(shard);
     for (ShardStream stream : List.copyOf(streams)) {
       previous.streams.remove(stream);
       newTarget.adoptStream(stream);

@@ -8,6 +8,7 @@ import io.tidemark.client.internal.routing.NodeSelector.NodeState;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.wire.Message;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -15,8 +16,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the production choice of gateways for the 100 consumers of zone a in simulated time. Each of
@@ -33,6 +36,13 @@ class PoolBalanceTest {
   private Random random;
   private long nowNs = SECONDS.toNanos(10);
   private int connectCount;
+  private int maxClientCount;
+
+  /** The consumers that each gateway of zones b and c has from its own zone. */
+  private int otherZoneClientCount;
+
+  /** Whether consumers have so many events that only their active gateway sends them. */
+  private boolean isBusy;
 
   /** The part of a {@link NodeSet} that does no I/O. A probe takes one tick. */
   private final class Client implements ProbeTransport {
@@ -45,6 +55,7 @@ class PoolBalanceTest {
     void applyGateways() {
       int removedMask = pool.setServers(gateways, "a");
       listNodes(removedMask).forEach(node -> setState(node, NodeState.UNUSABLE));
+      health.setLocalCapacityFraction(pool.computeLocalCapacityFraction());
       int addedMask = pool.assignSpares(nowNs);
       listNodes(addedMask).forEach(node -> setState(node, NodeState.FIRST_CONNECT));
       listNodes(addedMask).forEach(this::applyZone);
@@ -57,9 +68,10 @@ class PoolBalanceTest {
       dueResponses.forEach(Runnable::run);
       health.recordBytes(selector.getActiveNode());
       health.recordToken(Token.endOf(1, 0, nowNs / TICK_NS));
+      health.setSecondNodeIdle(isBusy);
       health.onTick(true, 0);
-      int node =
-          rotation.selectNode(selector.getUsableMask() & ~selector.getNodesInUseMask(), nowNs);
+      int standbyMask = selector.getUsableMask() & ~selector.getNodesInUseMask();
+      int node = standbyMask == 0 ? NodeSelector.NO_NODE : rotation.selectNode(standbyMask, nowNs);
       if (node != NodeSelector.NO_NODE) {
         setState(node, NodeState.UNUSABLE);
         pool.replaceServer(node, nowNs);
@@ -71,7 +83,10 @@ class PoolBalanceTest {
     @Override
     public void sendProbe(
         int node, Token token, Message.ClientReport report, Consumer<Result> listener) {
-      int clientCount = clientCounts.getOrDefault(pool.getMember(node).server, 0);
+      ServerPool.Member member = pool.getMember(node);
+      int clientCount =
+          clientCounts.getOrDefault(member.server, 0)
+              + (pool.isRemote(member) ? otherZoneClientCount : 0);
       var load = new Message.Load(clientCount, LoadLimit.UNLIMITED, 0, 0, 0);
       responses.add(
           () -> {
@@ -142,6 +157,67 @@ class PoolBalanceTest {
     assertEvenLoad();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void consumersReturnToAZoneAsItsGatewaysAppear(long seed) {
+    isBusy = true;
+    startFleet(seed, 0);
+    otherZoneClientCount = CLIENT_COUNT / POOL_SIZE;
+    run(20);
+    addGateways("a", 1);
+    run(40);
+    assertThat(maxClientCount).as("with one gateway").isLessThanOrEqualTo(25);
+    for (int count = 1; count < POOL_SIZE; count++) {
+      addGateways("a", 1);
+      run(3);
+    }
+    run(120);
+    assertThat(maxClientCount).as("while the pool grows").isLessThanOrEqualTo(25);
+    assertLoad(CLIENT_COUNT, 6, 11);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "new consumers start in their zone, however few gateways it has",
+      withExceptions = AssertionError.class)
+  void newConsumersDoNotOverloadAnIncompletePool() {
+    isBusy = true;
+    startFleet(1, 1);
+    run(5);
+    assertThat(maxClientCount).isLessThanOrEqualTo(25);
+  }
+
+  @Test
+  void quietConsumersReturnToTheOnlyGatewayOfTheirZone() {
+    startFleet(1, 0);
+    gateways.subList(1, gateways.size()).clear();
+    clients.subList(5, CLIENT_COUNT).clear();
+    clients.forEach(Client::applyGateways);
+    run(20);
+    Server local = addGateways("a", 1).get(0);
+    run(120);
+    assertThat(clientCounts).containsOnlyKeys(local);
+  }
+
+  @Test
+  void consumersReturnToAPoolThatStaysSmallerThanTheOthers() {
+    isBusy = true;
+    startFleet(1, 0);
+    run(20);
+    addGateways("a", POOL_SIZE / 2);
+    run(600);
+    assertLoad(CLIENT_COUNT, 14, 19);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void busyConsumersSpreadTheirOneStream(long seed) {
+    isBusy = true;
+    startFleet(seed, POOL_SIZE);
+    run(45);
+    assertLoad(CLIENT_COUNT, 6, 10);
+  }
+
   private void startFleet(long seed, int localCount) {
     random = new Random(seed);
     addGateways("a", localCount);
@@ -169,23 +245,31 @@ class PoolBalanceTest {
       if (nowNs % (10 * TICK_NS) == 0) {
         clientCounts.clear();
         for (Client client : clients) {
-          listNodes(client.selector.getNodesInUseMask())
+          listNodes(
+                  isBusy
+                      ? 1 << client.selector.getActiveNode()
+                      : client.selector.getNodesInUseMask())
               .forEach(
                   node -> clientCounts.merge(client.pool.getMember(node).server, 1, Integer::sum));
         }
+        maxClientCount = Math.max(maxClientCount, Collections.max(clientCounts.values()));
       }
     }
   }
 
   private void assertEvenLoad() {
+    assertLoad(2 * CLIENT_COUNT, 13, 20);
+  }
+
+  private void assertLoad(int streamCount, int minCount, int maxCount) {
     IntSummaryStatistics counts =
         gateways.stream()
             .filter(gateway -> "a".equals(gateway.zone()))
             .mapToInt(gateway -> clientCounts.getOrDefault(gateway, 0))
             .summaryStatistics();
-    assertThat(counts.getSum()).as("streams within the zone").isEqualTo(2 * CLIENT_COUNT);
-    assertThat(counts.getMin()).as("%s", counts).isGreaterThanOrEqualTo(13);
-    assertThat(counts.getMax()).as("%s", counts).isLessThanOrEqualTo(20);
+    assertThat(counts.getSum()).as("streams within the zone").isEqualTo(streamCount);
+    assertThat(counts.getMin()).as("%s", counts).isGreaterThanOrEqualTo(minCount);
+    assertThat(counts.getMax()).as("%s", counts).isLessThanOrEqualTo(maxCount);
   }
 
   private static IntStream listNodes(int nodeMask) {
