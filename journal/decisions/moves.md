@@ -1,16 +1,29 @@
-# Moves (unfinished)
+# Moves
+
+## Problem
+
+`replace-node` fences a running voter first, so a planned move ran on two copies for a whole clone.
+
+## Design
 
 `nodes move` adds an observer, switches over if necessary, and has the primary commit a binding of the voter id to the observer's machine. The binding names that machine's certificate (`NodeSpec.machine`), so no key travels.
-`MoveGuard` holds the conditions, and `MachineRunner` turns a spare into an observer and an observer into a voter without the command. Automatic replacement needs only a controller that lists the observer and calls the same route.
+`MoveGuard` holds the conditions, and `MachineRunner` turns a spare into an observer and an observer into a voter without the command. JRaft's membership changes were ruled out for [observers](observers.md) already.
 
-`MoveIT` (`-Plong`, `-Dmove.cases`) has 30 cases: 3 steps, 5 participants, SIGKILL or SIGSTOP. Sixteen passed once each: all ten after the commit, and kills of the command, the old and the new machine while seeding and at the switchover.
-The old machine returned with its old disk in four. One case never reached its step, because a stall of all nodes had already moved the primary; the test does not tolerate that. The other 13 were not run.
+Two quorums are impossible because the new machine recovers like an old disk: it counts only after both peers have reported to it, and a peer that accepts it rejects the previous machine. Until then the three previous machines are an ordinary Raft group.
+The cost is that the shard needs both other voters from the commit until that recovery ends.
 
-Missing:
+## Faults in the first version
 
-- Partitions, the seeded simulation, the history checker, and the move of 8 GiB. The load checks only the event sequence and read-backs.
-- Tests of `MoveGuard`, of the compare-and-set in `VoterStore`, of concurrent moves and of a cluster with bundles. The linters and the other tests have not run.
-- HAProxy's `verifyhost` uses the node id, which a moved voter's certificate lacks.
-- No command adds a spare to a cluster with bundles. `nodes promote` does not know `machine`.
-- A move after the command's death needs a repeated command before the commit. After it, only the directory does.
-- The quarantine guard is not repeated after the old node has stopped. The manual has no section.
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| A peer accepted the new machine before it had stored that. After a failed write and a restart, it could form a quorum with the previous machine, beside the primary and the new one. `replace-node` had this too | Review | A peer rejects the previous machine at once, and accepts the new one only once that is stored |
+| A primary that lost its term after the guard forwarded the command, possibly to the machine that it fences | Review | `submitCommandInTerm` |
+| The previous machine could win an election with the uncommitted move, and take writes until the topology's thread fenced it. With a quarantine it would have the only exact copy | Review | It rejects its peers on the applying thread, and a promotion applies the whole log first. The command also waits for a primary before it calls the machine unneeded |
+| A second request for the same voter moved it again, and one for a used observer waited forever | Review | The request names the generation that it replaces |
+| Names were reused (`s0-d`, the highest `spare-N`), so a retired machine's certificate could stand for a later voter | Review | A name contains the voter's generation or the topology's version |
+| If the topology skipped a generation, that machine stayed listed as an observer | `MoveSimulationTest`, 7 of 40 seeds | A move waits until the topology has the voter's current generation |
+| A former spare that lost its disk waited forever; `replace-node` restarted a moved local node under its old name; HAProxy and `rolling-restart` used the id instead of the machine's name | Review | |
+
+Fencing on the applying thread for `replace-node` too was tried: a replaced leader then cannot tell its followers of the commit, and the command fails once. So only moves do it.
+
+Replacing a lost machine without an operator is not built.

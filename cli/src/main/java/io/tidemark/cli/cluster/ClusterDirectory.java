@@ -201,14 +201,18 @@ public record ClusterDirectory(Path path) {
   public <E extends Exception> void changeShard(
       int shard, UnaryOperator<ShardSpec> change, DirectoryLock.Action<E> step)
       throws IOException, E {
+    changeConfig(config -> config.withShard(change.apply(config.shards().get(shard))), step);
+  }
+
+  private <E extends Exception> void changeConfig(
+      UnaryOperator<ClusterConfig> change, DirectoryLock.Action<E> step) throws IOException, E {
     changeFiles(
         () -> {
           ClusterConfig config = loadConfig();
-          ShardSpec previous = config.shards().get(shard);
-          ShardSpec next = change.apply(previous);
-          config.withShard(next).checkValid(getConfigFile());
+          ClusterConfig next = change.apply(config);
+          next.checkValid(getConfigFile());
           List<NodeSpec> newNodes =
-              next.listAllNodes().stream()
+              next.getMachines().stream()
                   .filter(
                       node ->
                           config.getMachines().stream()
@@ -226,25 +230,13 @@ public record ClusterDirectory(Path path) {
           if (canIssue) {
             issueCertificates(CertificateAuthority.load(config.credentialsDirectory()), newNodes);
           }
-          saveConfig(config.withShard(next));
+          saveConfig(next);
         });
   }
 
-  /** Adds {@code spares} like {@link #changeShard}. */
-  public <E extends Exception> void addSpares(List<NodeSpec> spares, DirectoryLock.Action<E> step)
-      throws IOException, E {
-    changeFiles(
-        () -> {
-          ClusterConfig previous = loadConfig();
-          ClusterConfig config =
-              previous.withSpares(
-                  Stream.concat(previous.spares().stream(), spares.stream()).toList());
-          config.checkValid(getConfigFile());
-          CertificateAuthority authority = CertificateAuthority.load(config.credentialsDirectory());
-          step.run();
-          issueCertificates(authority, spares);
-          saveConfig(config);
-        });
+  /** Replaces the spares by the result of {@code change}, and issues the new ones' certificates. */
+  void changeSpares(UnaryOperator<List<NodeSpec>> change) throws IOException {
+    changeConfig(config -> config.withSpares(change.apply(config.spares())), () -> {});
   }
 
   private static void checkOwnCertificate(ClusterConfig config, NodeSpec node) throws IOException {

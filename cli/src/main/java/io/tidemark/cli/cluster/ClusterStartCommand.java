@@ -56,8 +56,8 @@ final class ClusterStartCommand extends LocalClusterCommand {
         gatewayCount == null || (gatewayCount >= 0 && gatewayCount <= LocalGateways.MAX_COUNT),
         "--gateways must be between 0 and " + LocalGateways.MAX_COUNT);
     checkUsage(
-        spareCount >= 0 && spareCount <= LocalSpares.MAX_COUNT,
-        "--spares must be between 0 and " + LocalSpares.MAX_COUNT);
+        spareCount >= 0 && spareCount <= Spares.MAX_LOCAL_COUNT,
+        "--spares must be between 0 and " + Spares.MAX_LOCAL_COUNT);
     ClusterDirectory directory = new ClusterDirectory(dataDirectory);
     if (directory.isInitialized()) {
       ClusterConfig config = directory.loadConfig();
@@ -74,7 +74,7 @@ final class ClusterStartCommand extends LocalClusterCommand {
     } else {
       cluster.start(timeout);
     }
-    new LocalSpares(directory).raiseCount(spareCount);
+    new Spares(directory).raiseCount(spareCount);
     LocalGateways gateways = new LocalGateways(cluster);
     if (gatewayCount != null) {
       gateways.setCount(gatewayCount);

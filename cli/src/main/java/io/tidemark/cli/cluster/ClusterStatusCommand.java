@@ -24,7 +24,7 @@ final class ClusterStatusCommand extends LocalClusterCommand {
             ? StatusReport.formatJson(
                 statuses,
                 gateways,
-                Map.of("spares", new LocalSpares(cluster.getDirectory()).getStatuses()))
+                Map.of("spares", new Spares(cluster.getDirectory()).getStatuses()))
             : StatusReport.formatTables(statuses, gateways));
   }
 }

@@ -33,7 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +56,7 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterDirectory directory;
   private final Path markerDirectory;
   private final boolean isTemporary;
-  private final Map<String, String> machineIdsByNode;
+  private final Map<String, String> machineIdsByNode = new ConcurrentHashMap<>();
   private final AdminClient adminClient;
   private volatile List<String> nodeJavaOptions = List.of();
   private volatile Map<String, String> nodeEnvironment = Map.of();
@@ -74,8 +74,7 @@ public final class LocalCluster implements AutoCloseable {
     this.isTemporary = isTemporary;
     ClusterConfig config = directory.loadConfig();
     this.markerDirectory = config.markerDirectory();
-    machineIdsByNode =
-        config.getNodes().stream().collect(Collectors.toMap(NodeSpec::id, NodeSpec::getMachineId));
+    config.getNodes().forEach(node -> machineIdsByNode.put(node.id(), node.getMachineId()));
     this.adminClient = new AdminClient(config.createClientConfig());
   }
 
@@ -338,6 +337,7 @@ public final class LocalCluster implements AutoCloseable {
     runStartLocked(
         () -> {
           for (NodeSpec node : nodes) {
+            machineIdsByNode.put(node.id(), node.getMachineId());
             if (findProcess(node.id()).isEmpty()) {
               LocalPorts.waitUntilAvailable(node);
               stoppedNodes.add(getNode(node.id()));
@@ -422,7 +422,7 @@ public final class LocalCluster implements AutoCloseable {
     return Stream.concat(
             machineIdsByNode.values().stream(),
             Stream.of(pidFileNames)
-                .filter(name -> name.matches("(s\\d+-[a-z]|spare-\\d+)\\.pid"))
+                .filter(name -> name.matches("(s\\d+-[a-z](-m\\d+)?|spare-\\d+)\\.pid"))
                 .map(name -> name.replace(".pid", "")))
         .distinct()
         .toList();

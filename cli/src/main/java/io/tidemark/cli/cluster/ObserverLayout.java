@@ -1,10 +1,12 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.support.CommandException;
+import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
 import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.topology.Topology;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,16 @@ import org.jspecify.annotations.Nullable;
 public record ObserverLayout(ShardSpec shard, List<NodeSpec> existingNodes) {
   private static final int PORT_COUNT = Ports.DEFAULTS.toList().size();
   private static final int MIN_PORT = 1024;
+
+  /** Returns the layout for {@code shard} that avoids all machines of both lists. */
+  public static ObserverLayout of(ClusterConfig config, Topology topology, int shard) {
+    return new ObserverLayout(
+        config.shards().get(shard),
+        Stream.concat(
+                config.getMachines().stream(),
+                topology.listNodes().stream().map(node -> node.toNodeSpec(shard)))
+            .toList());
+  }
 
   /** Returns an observer on {@code machine}, with the first voter's ports unless they are taken. */
   public NodeSpec createRemoteNode(Machine machine) {
@@ -70,25 +83,11 @@ public record ObserverLayout(ShardSpec shard, List<NodeSpec> existingNodes) {
             () -> new CommandException("found no free ports for an observer; pass --base-port"));
   }
 
-  /** Returns {@code node}, a result of this class, as a spare with an unused name. */
-  public NodeSpec toSpare(NodeSpec node) {
-    int number =
-        existingNodes.stream()
-                .map(NodeSpec::getMachineId)
-                .filter(id -> id.matches("spare-[0-9]{1,9}"))
-                .mapToInt(id -> Integer.parseInt(id.substring(id.indexOf('-') + 1)))
-                .max()
-                .orElse(0)
-            + 1;
-    String id = "spare-" + number;
+  /** Returns {@code node}, a result of this class, with the id and data directory {@code name}. */
+  public static NodeSpec renameNode(NodeSpec node, String name) {
+    Path dataDirectory = node.dataDirectory().resolveSibling(name);
     return new NodeSpec(
-            id,
-            NodeSpec.NO_SHARD,
-            node.host(),
-            node.bindHost(),
-            node.ports(),
-            node.dataDirectory().resolveSibling(id),
-            Map.of())
+            name, node.shard(), node.host(), node.bindHost(), node.ports(), dataDirectory, Map.of())
         .withZone(node.zone());
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.Machine;
 import io.tidemark.cli.cluster.ObserverLayout;
+import io.tidemark.cli.cluster.Spares;
 import io.tidemark.cli.cluster.TopologyChanges;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
@@ -39,8 +40,13 @@ import picocli.CommandLine.Option;
 final class NodesAddCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;
 
-  @Option(names = "--shard", required = true, paramLabel = "S", description = "The shard.")
-  private int shard;
+  @Option(names = "--shard", paramLabel = "S", description = "The observer's shard.")
+  private int shard = NodeSpec.NO_SHARD;
+
+  @Option(
+      names = "--spare",
+      description = "Add a spare machine for 'nodes move' instead, which has no shard.")
+  private boolean isSpare;
 
   @Option(
       names = "--host",
@@ -72,6 +78,13 @@ final class NodesAddCommand extends BaseCommand {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     ClusterConfig config = directory.loadConfig();
     checkUsage(
+        isSpare != (shard != NodeSpec.NO_SHARD), "expected either --shard, from 0, or --spare");
+    if (isSpare) {
+      Machine machine = parseMachine(directory, config.getVoters().get(0));
+      printAddition(directory, "spare", new Spares(directory).addSpare(machine, basePort));
+      return;
+    }
+    checkUsage(
         shard >= 0 && shard < config.shards().size(),
         "--shard=%d is not in the range 0 to %d".formatted(shard, config.shards().size() - 1));
     Machine machine = parseMachine(directory, config.shards().get(shard).nodes().get(0));
@@ -90,12 +103,7 @@ final class NodesAddCommand extends BaseCommand {
     directory.runReplacement(shard, () -> added.add(addObserver(directory, changes, machine)));
     NodeSpec observer = added.get(0);
     if (directory.hasBundles()) {
-      printResult(
-          "Added observer %s. To finish, copy %s to /etc/tidemark on %s, and start the node with an empty data directory."
-              .formatted(
-                  observer.id(),
-                  directory.getBundlesDirectory().resolve(observer.id()),
-                  observer.host()));
+      printAddition(directory, "observer", observer);
       return;
     }
     printProgress("Added observer " + observer.id() + "; waiting until it serves ...");
@@ -104,6 +112,14 @@ final class NodesAddCommand extends BaseCommand {
     cluster.waitUntilServing(observer.id(), timeout);
     printResult(
         StatusReport.formatTable(cluster.getAdminClient().fetchStatusesWithObservers(shard)));
+  }
+
+  private void printAddition(ClusterDirectory directory, String kind, NodeSpec node) {
+    String instruction =
+        " To finish, copy %s to /etc/tidemark on %s, and start the node with an empty data directory."
+            .formatted(directory.getBundlesDirectory().resolve(node.id()), node.host());
+    printResult(
+        "Added %s %s.%s".formatted(kind, node.id(), directory.hasBundles() ? instruction : ""));
   }
 
   private Machine parseMachine(ClusterDirectory directory, NodeSpec voter) {
@@ -173,13 +189,7 @@ final class NodesAddCommand extends BaseCommand {
   }
 
   private NodeSpec createObserver(ClusterDirectory directory, Topology topology, Machine machine) {
-    ClusterConfig config = directory.loadConfig();
-    List<NodeSpec> nodes =
-        Stream.concat(
-                config.getMachines().stream(),
-                topology.listNodes().stream().map(node -> node.toNodeSpec(shard)))
-            .toList();
-    var layout = new ObserverLayout(config.shards().get(shard), nodes);
+    var layout = ObserverLayout.of(directory.loadConfig(), topology, shard);
     return directory.hasBundles()
         ? layout.createRemoteNode(machine)
         : layout.createLocalNode(machine.zone(), basePort);

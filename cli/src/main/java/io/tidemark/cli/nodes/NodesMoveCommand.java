@@ -3,7 +3,6 @@ package io.tidemark.cli.nodes;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.Machine;
-import io.tidemark.cli.cluster.ObserverLayout;
 import io.tidemark.cli.cluster.TopologyChanges;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
@@ -19,6 +18,7 @@ import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.config.ShardSpec;
 import io.tidemark.server.config.TextFiles;
+import io.tidemark.server.topology.MoveRequest;
 import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyNode;
 import java.io.IOException;
@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,86 +85,60 @@ final class NodesMoveCommand extends BaseCommand {
   private void moveVoter(ClusterDirectory directory, int shard)
       throws IOException, InterruptedException {
     TopologyChanges changes = new TopologyChanges(clientConfig.loadSeeds());
-    Path intentFile = directory.path().resolve(".move-" + nodeId);
+    Topology topology = changes.getTopology();
+    if (shard >= topology.listRoutedShards().size()) {
+      throw new CommandException(
+          "shard " + shard + " has not had a leader; start its voters first");
+    }
+    ClusterConfig config = directory.loadConfig();
+    // The cluster is ahead of the directory after an interrupted command, or one from a copy of it.
+    ShardSpec current =
+        config.shards().get(shard).mergeGenerations(topology.shards().get(shard).toShardSpec());
+    NodeSpec voter = config.withShard(current).getNode(nodeId);
+    Path pendingFile = directory.path().resolve(".move-" + nodeId + ".pending");
+    String pendingId = Files.exists(pendingFile) ? TextFiles.readText(pendingFile) : "";
     NodeSpec observer =
-        selectMachine(directory, changes.getTopology(), intentFile).withShard(shard);
-    PrivateFiles.write(intentFile, observer.id());
-    if (!directory.loadConfig().getNode(nodeId).getMachineId().equals(observer.id())) {
+        parseArgument(
+            () ->
+                new MoveTarget(
+                        directory, topology, voter, host == null ? null : Machine.parse(host))
+                    .selectObserver(pendingId));
+    PrivateFiles.write(pendingFile, observer.id());
+    NodeSpec moved = voter;
+    if (!observer.id().equals(voter.machine())) {
       addObserver(directory, changes, observer);
-      NodeSpec moved = commitMove(observer);
-      printProgress(
-          "Node %s is now generation %d on %s"
-              .formatted(nodeId, moved.generation(), observer.id()));
+      moved = commitMove(voter, observer);
+    }
+    printProgress(
+        "Node %s is now generation %d on %s".formatted(nodeId, moved.generation(), observer.id()));
+    updateDirectory(directory, moved);
+    waitUntilServing(new AdminClient(directory.loadConfig().createClientConfig()), shard);
+    Files.delete(pendingFile);
+  }
+
+  private void updateDirectory(ClusterDirectory directory, NodeSpec moved)
+      throws IOException, InterruptedException {
+    if (directory.loadConfig().getNode(nodeId).generation() < moved.generation()) {
       if (!directory.hasBundles()) {
         LocalCluster.open(directory.path()).stopNode(nodeId);
       }
-      directory.changeShard(shard, spec -> replaceVoter(spec, moved), () -> {});
+      directory.changeShard(moved.shard(), spec -> MoveTarget.replaceVoter(spec, moved), () -> {});
     }
-    var client = new AdminClient(directory.loadConfig().createClientConfig());
-    waitFor(
-        () -> {
-          NodeStatus status = client.fetchStatus(nodeId);
-          return reportUnless(status.role().isServing(), nodeId + " is " + status.role());
-        });
-    Files.delete(intentFile);
-    printResult(StatusReport.formatTable(client.fetchStatusesWithObservers(shard)));
-    printProgress("The previous machine keeps its data. Stop its node for good.");
+    directory.writeDerivedFiles();
   }
 
-  /** Returns the machine of an interrupted command, or else one whose zone suits the voter. */
-  private NodeSpec selectMachine(ClusterDirectory directory, Topology topology, Path intentFile)
-      throws IOException {
-    ClusterConfig config = directory.loadConfig();
-    NodeSpec voter = config.getNode(nodeId);
-    ShardSpec shard = config.shards().get(voter.shard());
-    List<NodeSpec> machines =
-        Stream.concat(
-                config.getMachines().stream(),
-                topology.listNodes().stream().map(node -> node.toNodeSpec(voter.shard())))
-            .toList();
-    String intendedId = Files.exists(intentFile) ? TextFiles.readText(intentFile) : "";
-    ShardSpec known = topology.shards().get(voter.shard()).toShardSpec();
-    for (NodeSpec node :
-        Stream.concat(shard.listAllNodes().stream(), known.listAllNodes().stream()).toList()) {
-      if (node.getMachineId().equals(intendedId)
-          && (node.machine() == null || node.id().equals(nodeId))) {
-        return new NodeSpec(
-                intendedId,
-                node.shard(),
-                node.host(),
-                node.bindHost(),
-                node.ports(),
-                node.dataDirectory(),
-                node.raftAddresses())
-            .withZone(node.zone());
-      }
-    }
-    String hostName = host;
-    Machine requested = hostName == null ? null : parseArgument(() -> Machine.parse(hostName));
-    checkUsage(
-        requested == null || directory.hasBundles() || requested.host().equals(voter.host()),
-        "a node of a local cluster cannot move to another --host");
-    String zone = requested == null || requested.zone() == null ? voter.zone() : requested.zone();
-    var layout = new ObserverLayout(shard, machines);
-    NodeSpec machine =
-        topology.spares().stream()
-            .map(spare -> spare.toNodeSpec(voter.shard()))
-            .filter(spare -> requested == null || requested.host().equals(spare.host()))
-            // The zones of a local cluster are only labels.
-            .map(spare -> directory.hasBundles() ? spare : spare.withZone(zone))
-            .filter(spare -> requested != null || Objects.equals(spare.zone(), voter.zone()))
-            .findFirst()
-            .orElseGet(
-                () -> {
-                  checkUsage(
-                      requested != null || !directory.hasBundles(),
-                      "the cluster has no spare in the zone of " + nodeId + "; pass --host");
-                  return requested != null && directory.hasBundles()
-                      ? layout.createRemoteNode(new Machine(requested.host(), zone))
-                      : layout.createLocalNode(zone, null);
-                });
-    parseArgument(() -> replaceVoter(shard, voter.moveTo(machine)).checkZones());
-    return machine;
+  /** Repeats the quarantine guard: only a copy without marks becomes the primary. */
+  private void waitUntilServing(AdminClient client, int shard)
+      throws IOException, InterruptedException {
+    waitFor(
+        () ->
+            reportUnless(
+                    client.fetchStatus(nodeId).role().isServing(), nodeId + " does not serve yet")
+                && reportUnless(
+                    client.findPrimary(shard).isPresent(),
+                    "the shard has no primary, so keep the previous machine's data"));
+    printResult(StatusReport.formatTable(client.fetchStatusesWithObservers(shard)));
+    printProgress("The shard no longer needs the previous machine. Stop its node for good.");
   }
 
   private void addObserver(ClusterDirectory directory, TopologyChanges changes, NodeSpec observer)
@@ -183,12 +156,13 @@ final class NodesMoveCommand extends BaseCommand {
     }
   }
 
-  private NodeSpec commitMove(NodeSpec observer) throws IOException, InterruptedException {
+  private NodeSpec commitMove(NodeSpec voter, NodeSpec observer)
+      throws IOException, InterruptedException {
     List<TopologyNode> results = new ArrayList<>();
     waitFor(
         () -> {
           try {
-            return tryMove(new AdminClient(clientConfig.load()), observer)
+            return tryMove(new AdminClient(clientConfig.load()), voter, observer)
                 .map(results::add)
                 .isPresent();
           } catch (IOException e) {
@@ -204,7 +178,7 @@ final class NodesMoveCommand extends BaseCommand {
   }
 
   /** The primary checks all conditions again, so an outdated status only costs an attempt. */
-  private Optional<TopologyNode> tryMove(AdminClient client, NodeSpec observer)
+  private Optional<TopologyNode> tryMove(AdminClient client, NodeSpec voter, NodeSpec observer)
       throws IOException, InterruptedException {
     NodeStatus primary =
         client
@@ -213,7 +187,9 @@ final class NodesMoveCommand extends BaseCommand {
     long minPosition = Objects.requireNonNullElse(primary.durablePosition(), 0L);
     Thread.sleep(MAX_LAG.toMillis());
     boolean isListed = client.getNodes().stream().anyMatch(node -> node.id().equals(observer.id()));
-    if (primary.id().equals(nodeId) && isListed) {
+    if (primary.id().equals(nodeId)
+        && isListed
+        && !primary.httpUrl().equals(observer.getHttpUrl())) {
       NodeStatus status = client.fetchStatus(observer.id());
       boolean isReady =
           status.role().isServing()
@@ -226,13 +202,10 @@ final class NodesMoveCommand extends BaseCommand {
       return Optional.empty();
     }
     return Optional.of(
-        new TopologyClient(client).moveVoter(primary.id(), nodeId, observer.id(), minPosition));
-  }
-
-  private ShardSpec replaceVoter(ShardSpec shard, NodeSpec moved) {
-    ShardSpec remaining = shard.removeObserver(moved.getMachineId()).removeObserver(nodeId);
-    return remaining.withVoters(
-        remaining.nodes().stream().map(node -> node.id().equals(nodeId) ? moved : node).toList());
+        new TopologyClient(client)
+            .moveVoter(
+                primary.id(),
+                new MoveRequest(nodeId, voter.generation(), observer.id(), minPosition)));
   }
 
   private void waitFor(Polling.Condition condition) throws IOException, InterruptedException {

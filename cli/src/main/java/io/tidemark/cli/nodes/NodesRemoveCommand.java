@@ -2,6 +2,7 @@ package io.tidemark.cli.nodes;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.cluster.Spares;
 import io.tidemark.cli.cluster.TopologyChanges;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
@@ -23,13 +24,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "remove",
     description = {
-      "Remove an observer. Its data is kept.",
+      "Remove an observer or a spare. Its data is kept.",
       "The client.json must be the one beside cluster.yaml."
     })
 final class NodesRemoveCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;
 
-  @Parameters(paramLabel = "NODE", description = "The observer's id.")
+  @Parameters(paramLabel = "NODE", description = "The id of the observer or spare.")
   private String nodeId;
 
   @Override
@@ -37,11 +38,20 @@ final class NodesRemoveCommand extends BaseCommand {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     ClusterConfig config = directory.loadConfig();
     TopologyChanges changes = new TopologyChanges(clientConfig.loadSeeds());
+    Topology topology = changes.getTopology();
+    if (config.spares().stream().anyMatch(spare -> spare.id().equals(nodeId))
+        && topology.shards().stream()
+            .flatMap(shard -> shard.toShardSpec().listAllNodes().stream())
+            .noneMatch(node -> node.getMachineId().equals(nodeId))) {
+      new Spares(directory).removeSpare(nodeId);
+      printResult("Removed spare " + nodeId + ".");
+      return;
+    }
     // After an interrupted command, only one of the two lists it.
     ShardSpec shard =
         Stream.concat(
                 config.shards().stream(),
-                changes.getTopology().shards().stream().map(Topology.Shard::toShardSpec))
+                topology.shards().stream().map(Topology.Shard::toShardSpec))
             .filter(spec -> spec.listAllNodes().stream().anyMatch(node -> node.id().equals(nodeId)))
             .findFirst()
             .orElseThrow(() -> new CommandException("the cluster has no node '" + nodeId + "'"));

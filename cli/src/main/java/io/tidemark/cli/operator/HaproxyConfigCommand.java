@@ -1,6 +1,8 @@
 package io.tidemark.cli.operator;
 
 import io.netty.util.NetUtil;
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.MachineIds;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.client.ClientConfig;
@@ -114,7 +116,10 @@ public final class HaproxyConfigCommand extends BaseCommand {
         "--ca-file must not contain single quotes or control characters");
     checkUsage(reloadCommand.isEmpty() || followedFile != null, "a COMMAND requires --follow FILE");
     if (followedFile == null) {
-      printResult(formatConfig(clientConfig.load()));
+      var client = new AdminClient(clientConfig.loadSeeds());
+      Optional<Topology> topology = new TopologyClient(client).fetchTopology();
+      printResult(
+          formatConfig(TopologyClient.applyTopology(client.getConfig(), topology), topology));
     } else {
       followTopology(followedFile);
     }
@@ -132,7 +137,7 @@ public final class HaproxyConfigCommand extends BaseCommand {
       if (topology.isPresent() || Files.notExists(file)) {
         ClientConfig config = TopologyClient.applyTopology(client.getConfig(), topology);
         shards = config.shards();
-        String text = formatConfig(config) + "\n";
+        String text = formatConfig(config, topology) + "\n";
         if (!text.equals(loadedText)) {
           DurableFiles.writeAtomically(file, text.getBytes(StandardCharsets.UTF_8));
           loadedText = reloadHaproxy(file) ? text : null;
@@ -155,7 +160,9 @@ public final class HaproxyConfigCommand extends BaseCommand {
     return exitStatus == 0;
   }
 
-  private String formatConfig(ClientConfig config) {
+  private String formatConfig(ClientConfig config, Optional<Topology> topology) {
+    var machineIds =
+        MachineIds.of(topology, ClusterDirectory.fromClientConfigFile(clientConfig.getFile()));
     boolean hasHostNames =
         config.shards().stream()
             .flatMap(shard -> shard.nodes().stream())
@@ -164,10 +171,12 @@ public final class HaproxyConfigCommand extends BaseCommand {
         () ->
             DEFAULTS_SECTION
                 + (hasHostNames ? RESOLVERS_SECTION : "")
-                + config.shards().stream().map(this::formatShard).collect(Collectors.joining()));
+                + config.shards().stream()
+                    .map(shard -> formatShard(shard, machineIds))
+                    .collect(Collectors.joining()));
   }
 
-  private String formatShard(ClientConfig.Shard shard) {
+  private String formatShard(ClientConfig.Shard shard, MachineIds machineIds) {
     HostPort bindAddress = new HostPort(NodeSpec.checkHost(bindHost), basePort + shard.shard());
     StringBuilder section =
         new StringBuilder("\n\nlisten shard-" + shard.shard() + "\n  bind " + bindAddress);
@@ -176,7 +185,8 @@ public final class HaproxyConfigCommand extends BaseCommand {
         continue;
       }
       String prefix = "\n  server " + NodeSpec.checkId(node.id());
-      section.append(prefix).append(formatServer(node));
+      String options = formatServer(node, machineIds.getMachineId(node.id()));
+      section.append(prefix).append(options);
       if (hasHostName(node)) {
         section.append(
             " resolvers dns resolve-prefer ipv4 resolve-opts allow-dup-ip init-addr none");
@@ -184,19 +194,19 @@ public final class HaproxyConfigCommand extends BaseCommand {
         section
             .append(prefix)
             .append(":static")
-            .append(formatServer(node))
+            .append(options)
             .append(" backup init-addr libc,none");
       }
     }
     return section.toString();
   }
 
-  private String formatServer(ClientConfig.Node node) {
+  private String formatServer(ClientConfig.Node node, String machineId) {
     String options = " " + node.mysqlAddress() + " port " + URI.create(node.httpUrl()).getPort();
     return node.usesTls()
         ? options
             + " check-ssl verify required ca-file '%s' verifyhost %s"
-                .formatted(authorityFile, NodeTls.getCertificateName(node.id()))
+                .formatted(authorityFile, NodeTls.getCertificateName(machineId))
         : options;
   }
 

@@ -2,6 +2,8 @@ package io.tidemark.cli.operator;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.cluster.MachineIds;
+import io.tidemark.cli.cluster.TopologyChanges;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
 import io.tidemark.cli.support.CommandException;
@@ -184,9 +186,12 @@ public final class RollingRestartCommand extends BaseCommand {
       return;
     }
     String host = NodeSpec.checkHost(HostPort.parse(node.mysqlAddress()).host());
+    String machineId =
+        MachineIds.of(new TopologyChanges(clientConfig.loadSeeds()).fetchTopology(), directory)
+            .getMachineId(node.id());
     List<String> command =
         commandTemplate.stream()
-            .map(word -> word.replace("{node}", node.id()).replace("{host}", host))
+            .map(word -> word.replace("{node}", machineId).replace("{host}", host))
             .toList();
     int exitStatus = new ProcessBuilder(command).inheritIO().start().waitFor();
     if (exitStatus != 0) {

@@ -16,6 +16,7 @@ import io.tidemark.server.log.ReplicatedState;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
+import io.tidemark.server.topology.MoveGuard;
 import io.tidemark.server.topology.TopologyAgent;
 import io.tidemark.server.topology.TopologyNode;
 import java.io.IOException;
@@ -47,7 +48,7 @@ public final class AdminServices implements AutoCloseable {
     this.apiKeys = new ApiKeys(config.credentials());
     this.keyStore = new ServiceKeyStore(apiKeys);
     this.passwordRoutes = new PasswordRoutes(config.credentials());
-    this.topology = new TopologyService(config, registry);
+    this.topology = new TopologyService(config, tls, registry);
     this.reloader = new ConfigReloader(config, topology.getView(), tls, registry);
     this.collector = new OverviewCollector(reloader::getClientConfig);
     this.registry = registry;

@@ -127,8 +127,7 @@ final class ConfigReloader implements AutoCloseable {
           successor.generation(),
           successor.host());
     }
-    // Two replaced machines of one shard would otherwise form a quorum.
-    tls.setPeers(successor == null ? newConfig.getPeers() : List.of());
+    tls.setPeers(newConfig.getPeers().stream().filter(view::acceptsPeer).toList());
     config = newConfig;
     updateClientConfig();
   }

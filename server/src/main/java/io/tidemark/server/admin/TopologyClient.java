@@ -7,6 +7,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.topology.GatewayHeartbeat;
 import io.tidemark.server.topology.GossipMessage;
+import io.tidemark.server.topology.MoveRequest;
 import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyNode;
 import java.io.IOException;
@@ -103,15 +104,10 @@ public record TopologyClient(AdminClient client) {
     client.sendAdminRequest(peerId, TopologyRoutes.VOTERS_PATH, replacement);
   }
 
-  /** Asks {@code primaryId} to give the voter id {@code nodeId} to an observer. Idempotent. */
-  public TopologyNode moveVoter(
-      String primaryId, String nodeId, String observerId, long minPosition) throws IOException {
+  /** Returns the voter that {@code primaryId} has committed for {@code move}. Idempotent. */
+  public TopologyNode moveVoter(String primaryId, MoveRequest move) throws IOException {
     JsonNode response =
-        client.sendAdminRequest(
-            primaryId,
-            TopologyRoutes.MOVE_PATH,
-            new MoveGuard.Request(nodeId, observerId, minPosition),
-            MOVE_TIMEOUT);
+        client.sendAdminRequest(primaryId, TopologyRoutes.MOVE_PATH, move, MOVE_TIMEOUT);
     return Json.MAPPER.treeToValue(response, TopologyNode.class);
   }
 

@@ -15,6 +15,8 @@ import io.tidemark.server.http.HttpRouter.Access;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.topology.GatewayHeartbeat;
 import io.tidemark.server.topology.GossipMessage;
+import io.tidemark.server.topology.MoveGuard;
+import io.tidemark.server.topology.MoveRequest;
 import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyAgent;
 import io.tidemark.server.topology.TopologyCache;
@@ -40,12 +42,10 @@ record TopologyRoutes(TopologyCache cache, TopologyAgent agent) {
         HttpMethod.POST,
         MOVE_PATH,
         Access.ADMIN_KEY,
-        request -> {
-          MoveGuard.Request move = parseBody(request, MoveGuard.Request.class);
-          return agent
-              .moveVoter(move.nodeId(), move.observerId(), voters -> guard.checkMove(move, voters))
-              .thenApply(ApiResponse::ofJson);
-        });
+        request ->
+            agent
+                .moveVoter(parseBody(request, MoveRequest.class), guard)
+                .thenApply(ApiResponse::ofJson));
   }
 
   void addTo(HttpRouter router) {

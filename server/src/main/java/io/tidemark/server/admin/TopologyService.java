@@ -14,6 +14,7 @@ import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.ReplicatedState;
 import io.tidemark.server.log.store.LogFiles;
 import io.tidemark.server.security.CertificateFiles;
+import io.tidemark.server.security.NodeTls;
 import io.tidemark.server.topology.CommandLog;
 import io.tidemark.server.topology.GossipMessage;
 import io.tidemark.server.topology.Topology;
@@ -41,12 +42,12 @@ final class TopologyService implements AutoCloseable {
   private final int shard;
   private final TopologyCache cache;
   private final TopologyStore topologyStore = new TopologyStore();
-  private final VoterStore voterStore = new VoterStore();
+  private final VoterStore voterStore;
   private final GuardedScheduler executor = new GuardedScheduler("topology", 1);
   private volatile Message.TopologyResult clientTopology = Message.TopologyResult.EMPTY;
 
   /** Reads the stored topology. Starts no thread. */
-  TopologyService(NodeConfig config, MeterRegistry registry) throws IOException {
+  TopologyService(NodeConfig config, NodeTls tls, MeterRegistry registry) throws IOException {
     shard = config.self().shard();
     cache =
         new TopologyCache(
@@ -57,6 +58,14 @@ final class TopologyService implements AutoCloseable {
                 : config.self().generation(),
             config.cluster(),
             new FileStorage(config.self().dataDirectory().resolve(FILE_NAME)));
+    // On the applying thread, so that a moved machine that wins an election commits no write.
+    voterStore =
+        new VoterStore(
+            (clusterId, voter) -> {
+              if (cache.isMovedAway(clusterId, voter)) {
+                tls.rejectAllPeers();
+              }
+            });
     updateClientTopology(cache.getView());
     ProcessMetrics.registerTopologyVersion(registry, this::getClientTopology);
   }
@@ -154,6 +163,14 @@ final class TopologyService implements AutoCloseable {
     public CompletableFuture<byte[]> submitCommand(String stateName, byte[] command) {
       return consensus
           .submitCommand(stateName, command)
+          .orTimeout(COMMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> submitCommandInTerm(
+        String stateName, byte[] command, long term) {
+      return consensus
+          .submitCommandInTerm(stateName, command, term)
           .orTimeout(COMMIT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
     }
   }

@@ -84,6 +84,16 @@ public interface Consensus {
   CompletableFuture<byte[]> submitCommand(String stateName, byte[] command);
 
   /**
+   * Like {@link #submitCommand}, but fails unless this node appends the command as the leader of
+   * {@code term}. It is for a command whose precondition a change of leader can invalidate.
+   */
+  default CompletableFuture<byte[]> submitCommandInTerm(
+      String stateName, byte[] command, long term) {
+    return CompletableFuture.failedFuture(
+        new IllegalStateException("this node does not lead term " + term));
+  }
+
+  /**
    * Returns whether all nodes of the shard support {@code capability}. Once true, it stays true,
    * also after a restart while a peer is down. Listeners run when it becomes true.
    */

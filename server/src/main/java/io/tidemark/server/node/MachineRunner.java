@@ -86,12 +86,13 @@ public final class MachineRunner implements AutoCloseable {
               .flatMap(known -> known.shards().stream())
               .map(Topology.Shard::toShardSpec)
               .toList();
+      // It is a voter already if it has lost its disk since a move.
       if (shards.stream()
-          .flatMap(shard -> shard.observers().stream())
+          .flatMap(shard -> shard.listAllNodes().stream())
           .anyMatch(
-              observer ->
-                  observer.id().equals(machineId)
-                      && observer.getBinaryAddress().equals(spare.getBinaryAddress()))) {
+              node ->
+                  node.getMachineId().equals(machineId)
+                      && node.getBinaryAddress().equals(spare.getBinaryAddress()))) {
         return file.withShards(shards);
       }
       ClientConfig discovered = TopologyClient.applyTopology(client.getConfig(), topology);

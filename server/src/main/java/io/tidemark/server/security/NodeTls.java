@@ -61,6 +61,7 @@ public final class NodeTls {
       identity -> identity;
 
   private volatile Map<String, String> machineIdsByPeer = Map.of();
+  private volatile boolean rejectsAllPeers;
 
   private NodeTls(CertificateFiles files) throws IOException {
     this.files = files;
@@ -118,6 +119,11 @@ public final class NodeTls {
         peers.stream().collect(Collectors.toUnmodifiableMap(NodeSpec::id, NodeSpec::getMachineId));
     generationsByPeer =
         peers.stream().collect(Collectors.toUnmodifiableMap(NodeSpec::id, NodeSpec::generation));
+  }
+
+  /** Rejects every peer for good, whatever {@link #setPeers} lists. */
+  public void rejectAllPeers() {
+    rejectsAllPeers = true;
   }
 
   /** Returns the generations of the last {@link #setPeers} call, by node id. */
@@ -199,6 +205,7 @@ public final class NodeTls {
   private boolean isAccepted(PeerIdentity certified) {
     PeerIdentity identity = peerResolver.apply(certified);
     return identity != null
+        && !rejectsAllPeers
         && identity.generation() >= minGenerationsByPeer.getOrDefault(identity.nodeId(), 0);
   }
 

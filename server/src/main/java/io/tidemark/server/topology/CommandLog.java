@@ -19,4 +19,10 @@ public interface CommandLog {
 
   /** Commits a command and yields its result. A failed future means an unknown outcome. */
   CompletableFuture<byte[]> submitCommand(String stateName, byte[] command);
+
+  /**
+   * Like {@link #submitCommand}, but fails unless this node appends it as the leader of {@code
+   * term}.
+   */
+  CompletableFuture<byte[]> submitCommandInTerm(String stateName, byte[] command, long term);
 }

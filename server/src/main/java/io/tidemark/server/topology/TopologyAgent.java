@@ -177,48 +177,57 @@ public final class TopologyAgent {
   }
 
   /**
-   * Gives the voter id {@code nodeId} to the machine of an observer, through the shard's log only.
-   * Idempotent.
-   *
-   * @param guard receives the voters, and throws unless the move is safe now
+   * Gives a voter id to the machine of an observer, through the shard's log only, and only in the
+   * term in which {@code guard} has permitted it. Idempotent.
    */
-  public CompletableFuture<TopologyNode> moveVoter(
-      String nodeId, String observerId, Consumer<List<TopologyNode>> guard) {
+  public CompletableFuture<TopologyNode> moveVoter(MoveRequest move, MoveGuard guard) {
     return runRequest(
         () -> {
+          long term = context.log().getLeaderTerm();
           readLog();
           publishView();
           Shard voters = cache.getVoters();
-          TopologyNode previous = voters.findVoter(nodeId);
-          if (previous == null) {
-            throw new IllegalArgumentException(
-                "shard %d has no voter '%s'".formatted(cache.getShard(), nodeId));
-          }
-          if (observerId.equals(previous.machine())) {
+          TopologyNode previous = TopologyRules.getVoter(voters, move.nodeId());
+          if (move.observerId().equals(previous.machine())) {
             return CompletableFuture.completedFuture(previous);
           }
-          NodeSpec observer =
-              cache.getView().cluster().shards().get(cache.getShard()).observers().stream()
-                  .filter(node -> node.id().equals(observerId))
-                  .findAny()
-                  .orElseThrow(
-                      () ->
-                          TidemarkException.of(
-                              ErrorCode.UNAVAILABLE,
-                              "node %s knows no observer '%s'"
-                                  .formatted(cache.getNodeId(), observerId)));
-          TopologyNode moved =
-              TopologyNode.of(previous.toNodeSpec(cache.getShard()).moveTo(observer));
-          TopologyRules.checkReplacement(cache.getTopology(), voters, moved);
-          if (context.log().getLeaderTerm() == CommandLog.NO_TERM) {
+          TopologyRules.checkMove(voters, move);
+          if (term == CommandLog.NO_TERM || !isInTopology(move)) {
             throw TidemarkException.of(
                 ErrorCode.UNAVAILABLE,
-                "node " + cache.getNodeId() + " is not the leader of an upgraded shard");
+                "node %s does not lead an upgraded shard whose topology has generation %d of %s"
+                    .formatted(cache.getNodeId(), move.generation(), move.nodeId()));
           }
-          guard.accept(voters.nodes());
-          return commitCommand(VoterStore.encodeMove(cache.getClusterId(), moved, voters.nodes()))
+          TopologyNode moved =
+              TopologyNode.of(
+                  previous.toNodeSpec(cache.getShard()).moveTo(getObserver(move.observerId())));
+          TopologyRules.checkReplacement(cache.getTopology(), voters, moved);
+          guard.checkMove(move, voters.nodes());
+          byte[] command = VoterStore.encodeMove(cache.getClusterId(), moved, voters.nodes());
+          return awaitBinding(
+                  context.log().submitCommandInTerm(VoterStore.STATE_NAME, command, term))
               .thenApply(this::storeVoter);
         });
+  }
+
+  /** If the topology skipped a generation, that machine would stay listed as an observer. */
+  private boolean isInTopology(MoveRequest move) {
+    TopologyDocument document = cache.getView().document();
+    return document != null
+        && document.topology().listNodes().stream()
+            .anyMatch(
+                node -> node.id().equals(move.nodeId()) && node.generation() == move.generation());
+  }
+
+  private NodeSpec getObserver(String observerId) {
+    return cache.getView().cluster().shards().get(cache.getShard()).observers().stream()
+        .filter(node -> node.id().equals(observerId))
+        .findAny()
+        .orElseThrow(
+            () ->
+                TidemarkException.of(
+                    ErrorCode.UNAVAILABLE,
+                    "node %s knows no observer '%s'".formatted(cache.getNodeId(), observerId)));
   }
 
   private TopologyNode storeVoter(TopologyNode voter) {
@@ -232,26 +241,24 @@ public final class TopologyAgent {
   }
 
   private CompletableFuture<TopologyNode> commitVoter(TopologyNode voter) {
-    return commitCommand(VoterStore.encodeCommand(cache.getClusterId(), voter));
+    byte[] command = VoterStore.encodeCommand(cache.getClusterId(), voter);
+    return awaitBinding(context.log().submitCommand(VoterStore.STATE_NAME, command));
   }
 
-  private CompletableFuture<TopologyNode> commitCommand(byte[] command) {
-    return context
-        .log()
-        .submitCommand(VoterStore.STATE_NAME, command)
-        .handleAsync(
-            (result, failure) -> {
-              if (failure != null || result.length == 0) {
-                throw TidemarkException.of(
-                    ErrorCode.UNAVAILABLE,
-                    "shard " + cache.getShard() + " did not confirm the replacement",
-                    failure);
-              }
-              TopologyNode committed = VoterStore.decodeResult(result);
-              cache.offerCommittedVoter(committed);
-              return committed;
-            },
-            context.executor());
+  private CompletableFuture<TopologyNode> awaitBinding(CompletableFuture<byte[]> commit) {
+    return commit.handleAsync(
+        (result, failure) -> {
+          if (failure != null || result.length == 0) {
+            throw TidemarkException.of(
+                ErrorCode.UNAVAILABLE,
+                "shard " + cache.getShard() + " did not confirm the replacement",
+                failure);
+          }
+          TopologyNode committed = VoterStore.decodeResult(result);
+          cache.offerCommittedVoter(committed);
+          return committed;
+        },
+        context.executor());
   }
 
   /** Commits the replacements that the shard's log lacks, and then has the topology copy them. */
@@ -304,15 +311,9 @@ public final class TopologyAgent {
     }
   }
 
-  /**
-   * A view takes effect even if it cannot be stored, because a full disk must not delay a fence.
-   */
-  @SuppressWarnings("ReferenceEquality") // The cache replaces its view only after a change.
+  /** A full disk must not delay a fence, so a view takes effect before it is stored. */
   private void publishView() {
-    if (publishedView != cache.getView()) {
-      publishedView = cache.getView();
-      context.listener().accept(publishedView);
-    }
+    notifyListener();
     try {
       cache.storeChanges();
       isStorageFailing = false;
@@ -321,6 +322,15 @@ public final class TopologyAgent {
         LOGGER.warn("Cannot store the topology; retrying: {}", e.toString());
       }
       isStorageFailing = true;
+    }
+    notifyListener();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The cache replaces its view only after a change.
+  private void notifyListener() {
+    if (publishedView != cache.getView()) {
+      publishedView = cache.getView();
+      context.listener().accept(publishedView);
     }
   }
 

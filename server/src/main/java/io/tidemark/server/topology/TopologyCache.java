@@ -10,8 +10,10 @@ import io.tidemark.server.topology.Topology.ShardState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,12 +43,23 @@ public final class TopologyCache {
    * @param document the highest topology, or null before the first
    * @param voters the result of {@link #getVoters}
    * @param successor the machine that has replaced this one, or null
+   * @param unstoredVoterIds the voters whose replacement a restart would forget
    */
   public record View(
       ClusterConfig cluster,
       @Nullable TopologyDocument document,
       List<TopologyNode> voters,
-      @Nullable TopologyNode successor) {}
+      @Nullable TopologyNode successor,
+      Set<String> unstoredVoterIds) {
+    /**
+     * Returns whether this node may exchange Raft messages with {@code peer}. A new machine starts
+     * to vote once both peers accept it, so neither may return to the previous one by a restart.
+     * And two replaced machines of one shard must not form a quorum.
+     */
+    public boolean acceptsPeer(NodeSpec peer) {
+      return successor == null && !unstoredVoterIds.contains(peer.id());
+    }
+  }
 
   /** An operator can change the credentials or the marker directory, so either identifies it. */
   record StoredState(
@@ -61,6 +74,7 @@ public final class TopologyCache {
   private final int shard;
   private final Storage storage;
   private final Map<String, TopologyNode> replacementsById = new TreeMap<>();
+  private final Set<String> unstoredVoterIds = new HashSet<>();
   private ClusterConfig file;
   private @Nullable TopologyDocument document;
   private boolean hasUnstoredChanges;
@@ -85,7 +99,7 @@ public final class TopologyCache {
     this.file = file;
     NodeSpec self = file.getNode(nodeId);
     ownGeneration = Math.min(self.generation(), certifiedGeneration);
-    view = new View(file, null, List.of(), null);
+    view = new View(file, null, List.of(), null, Set.of());
     try {
       byte[] value = storage.readValue();
       StoredState stored = value == null ? null : Json.fromBytes(value, StoredState.class);
@@ -98,6 +112,7 @@ public final class TopologyCache {
           offerDocument(TopologyDocument.parse(stored.document()));
         }
         hasUnstoredChanges = !(hasSameId && hasSameMarkers);
+        clearUnstoredVoters();
       }
     } catch (IOException | IllegalArgumentException e) {
       LOGGER.warn("Ignoring the stored topology: {}", e.toString());
@@ -135,8 +150,20 @@ public final class TopologyCache {
         known.withNodes(voters.nodes().stream().map(TopologyNode::of).toList()));
   }
 
+  /**
+   * Returns whether {@code voter} of {@code clusterId} is a move away from this machine.
+   * Thread-safe.
+   */
+  public boolean isMovedAway(String clusterId, TopologyNode voter) {
+    return clusterId.equals(getClusterId())
+        && voter.id().equals(nodeId)
+        && voter.machine() != null
+        && voter.generation() > ownGeneration;
+  }
+
   String getClusterId() {
-    return document == null ? derivedId : document.topology().clusterId();
+    TopologyDocument current = view.document();
+    return current == null ? derivedId : current.topology().clusterId();
   }
 
   String getNodeId() {
@@ -216,11 +243,22 @@ public final class TopologyCache {
                   json,
                   List.copyOf(replacementsById.values()))));
       hasUnstoredChanges = false;
+      clearUnstoredVoters();
+    }
+  }
+
+  private void clearUnstoredVoters() {
+    if (!unstoredVoterIds.isEmpty()) {
+      unstoredVoterIds.clear();
+      updateView();
     }
   }
 
   private void setReplacement(TopologyNode replacement) {
     replacementsById.put(replacement.id(), replacement);
+    if (replacement.generation() > file.getNode(replacement.id()).generation()) {
+      unstoredVoterIds.add(replacement.id());
+    }
     hasUnstoredChanges = true;
     updateView();
   }
@@ -264,7 +302,13 @@ public final class TopologyCache {
     shards.set(shard, createOwnShard());
     TopologyNode successor =
         getConfirmedGeneration(nodeId) > ownGeneration ? replacementsById.get(nodeId) : null;
-    view = new View(file.withShards(shards), document, getVoters().nodes(), successor);
+    view =
+        new View(
+            file.withShards(shards),
+            document,
+            getVoters().nodes(),
+            successor,
+            Set.copyOf(unstoredVoterIds));
   }
 
   /** This node keeps its own entry, without the {@code raft_addresses} of peers that have moved. */

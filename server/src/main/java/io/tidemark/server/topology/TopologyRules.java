@@ -118,11 +118,7 @@ public final class TopologyRules {
 
   /** Checks that {@code replacement} may succeed the voter of its id in {@code shard}. */
   static void checkReplacement(Topology current, Shard shard, TopologyNode replacement) {
-    TopologyNode previous = shard.findVoter(replacement.id());
-    if (previous == null) {
-      throw new IllegalArgumentException(
-          "shard %d has no voter '%s'".formatted(shard.shard(), replacement.id()));
-    }
+    TopologyNode previous = getVoter(shard, replacement.id());
     if (previous.generation() >= replacement.generation()) {
       throw createConflictError(previous);
     }
@@ -134,6 +130,27 @@ public final class TopologyRules {
         checkResources(List.of(other, replacement));
       }
     }
+  }
+
+  /**
+   * Checks that no concurrent command has replaced the voter of {@code move}, or used its observer.
+   */
+  static void checkMove(Shard shard, MoveRequest move) {
+    for (TopologyNode voter : shard.nodes()) {
+      if (move.observerId().equals(voter.machine())
+          || (voter.id().equals(move.nodeId()) && voter.generation() > move.generation())) {
+        throw createConflictError(voter);
+      }
+    }
+  }
+
+  static TopologyNode getVoter(Shard shard, String nodeId) {
+    TopologyNode voter = shard.findVoter(nodeId);
+    if (voter == null) {
+      throw new IllegalArgumentException(
+          "shard %d has no voter '%s'".formatted(shard.shard(), nodeId));
+    }
+    return voter;
   }
 
   static IllegalArgumentException createConflictError(TopologyNode current) {

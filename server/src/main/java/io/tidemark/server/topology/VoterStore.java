@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,12 @@ public final class VoterStore implements ReplicatedState {
           @Nullable Map<String, Integer> expectedGenerations) {}
 
   private final Map<String, Binding> bindingsByKey = new TreeMap<>();
+  private final BiConsumer<String, TopologyNode> listener;
+
+  /** {@code listener} receives each binding's cluster id and node before the next entry applies. */
+  public VoterStore(BiConsumer<String, TopologyNode> listener) {
+    this.listener = listener;
+  }
 
   static byte[] encodeCommand(String clusterId, TopologyNode node) {
     return Json.toBytes(new Binding(clusterId, node, null));
@@ -82,6 +89,7 @@ public final class VoterStore implements ReplicatedState {
   }
 
   private Binding addBinding(Binding binding) {
+    listener.accept(binding.clusterId(), binding.node());
     return bindingsByKey.merge(
         formatKey(binding.clusterId(), binding.node().id()),
         binding,

@@ -9,22 +9,26 @@ import io.tidemark.server.log.ReplicatedState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One machine of a {@link SimulatedTopologyFleet}, with its disk and its process. */
 final class SimulatedMachine implements CommandLog, TopologyCache.Storage {
-  final NodeSpec spec;
+  NodeSpec spec;
   byte @Nullable [] disk;
   boolean isDiskFull;
+
+  /** Whether it needs the reports of both peers before it counts for a quorum. */
+  boolean isRecovering;
 
   /** Machines reach each other only on the same side of a partition. */
   int side;
 
   private final SimulatedTopologyFleet fleet;
   private final SimulatedShard shard;
-  private final ClusterConfig file;
+  private ClusterConfig file;
   private final List<Runnable> pausedTasks = new ArrayList<>();
   private TopologyCache cache;
   private TopologyAgent agent;
@@ -35,6 +39,7 @@ final class SimulatedMachine implements CommandLog, TopologyCache.Storage {
   private int processId;
   private boolean isRunning;
   private boolean isPaused;
+  private boolean isFenced;
 
   SimulatedMachine(
       SimulatedTopologyFleet fleet, SimulatedShard shard, NodeSpec spec, ClusterConfig file) {
@@ -52,7 +57,9 @@ final class SimulatedMachine implements CommandLog, TopologyCache.Storage {
     int process = processId;
     appliedCount = 0;
     topologyStore = new TopologyStore();
-    voterStore = new VoterStore();
+    voterStore =
+        new VoterStore((clusterId, voter) -> isFenced |= cache.isMovedAway(clusterId, voter));
+    isFenced = false;
     cache =
         new TopologyCache(
             SimulatedTopologyFleet.CLUSTER_ID, spec.id(), spec.generation(), file, this);
@@ -113,12 +120,41 @@ final class SimulatedMachine implements CommandLog, TopologyCache.Storage {
 
   /** Returns whether both are peers whose TLS filters accept each other. */
   boolean isConnectedTo(SimulatedMachine other) {
-    return !spec.id().equals(other.spec.id())
-        && canReach(other)
-        && isResponsive()
-        && other.isResponsive()
-        && accepts(other)
-        && other.accepts(this);
+    return canReach(other) && isResponsive() && other.isResponsive() && isPeerOf(other);
+  }
+
+  /** Returns whether both would count each other's votes, in any state of the network. */
+  boolean formsQuorumWith(SimulatedMachine other) {
+    return !isRecovering && !other.isRecovering && isPeerOf(other);
+  }
+
+  boolean isVoter() {
+    return file.shards().get(spec.shard()).isVoter(spec.id());
+  }
+
+  private boolean isPeerOf(SimulatedMachine other) {
+    return !spec.id().equals(other.spec.id()) && accepts(other) && other.accepts(this);
+  }
+
+  /** Does the work of {@code MachineRunner} and {@code RecoveryRule}. */
+  private void updateMembership() {
+    isRecovering &=
+        shard.machines.stream()
+                .filter(this::isConnectedTo)
+                .map(peer -> peer.spec.id())
+                .distinct()
+                .count()
+            < 2;
+    ClusterConfig cluster = cache.getView().cluster();
+    Optional<NodeSpec> voter =
+        cluster.getVoters().stream().filter(node -> spec.id().equals(node.machine())).findAny();
+    if (voter.isPresent() && !isDiskFull) {
+      spec = voter.get();
+      var assigned = cluster.shards().get(spec.shard());
+      file = cluster.withShard(assigned.withVoters(assigned.nodes()));
+      isRecovering = true;
+      start();
+    }
   }
 
   /** Applies the committed commands, and returns the result of the last. */
@@ -157,6 +193,14 @@ final class SimulatedMachine implements CommandLog, TopologyCache.Storage {
   }
 
   @Override
+  public CompletableFuture<byte[]> submitCommandInTerm(
+      String stateName, byte[] command, long term) {
+    return term == getLeaderTerm()
+        ? submitCommand(stateName, command)
+        : CompletableFuture.failedFuture(new IOException("term " + term + " has ended"));
+  }
+
+  @Override
   public byte @Nullable [] readValue() {
     return disk;
   }
@@ -176,7 +220,8 @@ final class SimulatedMachine implements CommandLog, TopologyCache.Storage {
 
   private boolean accepts(SimulatedMachine peer) {
     TopologyCache.View view = cache.getView();
-    return view.successor() == null
+    return !isFenced
+        && view.acceptsPeer(peer.spec)
         && view.cluster().shards().get(spec.shard()).nodes().contains(peer.spec);
   }
 
@@ -194,6 +239,7 @@ final class SimulatedMachine implements CommandLog, TopologyCache.Storage {
         () -> {
           agent.runStep();
           scheduleStep(process, TopologyAgent.STEP_INTERVAL.toNanos());
+          updateMembership();
         });
   }
 

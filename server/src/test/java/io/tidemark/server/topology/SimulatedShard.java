@@ -69,6 +69,7 @@ final class SimulatedShard {
   }
 
   private boolean hasQuorum(SimulatedMachine candidate) {
-    return machines.stream().anyMatch(candidate::isConnectedTo);
+    return machines.stream()
+        .anyMatch(peer -> candidate.isConnectedTo(peer) && candidate.formsQuorumWith(peer));
   }
 }

@@ -226,7 +226,7 @@ final class SimulatedTopologyFleet {
     return machinesByUrl.get(spec.getHttpUrl());
   }
 
-  private String createHostName() {
+  String createHostName() {
     return "db" + ++hostCount + ".example.com";
   }
 }

@@ -234,6 +234,15 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<byte[]> submitCommandInTerm(
+      String stateName, byte[] command, long term) {
+    RaftNode node = supervisor.getNode();
+    return node == null
+        ? Consensus.super.submitCommandInTerm(stateName, command, term)
+        : node.proposeCommand(context.log().encodeCommand(stateName, command), term);
+  }
+
+  @Override
   public boolean isEnabled(NodeCapability capability) {
     return context.capabilities().getEnabledNames().contains(capability.name());
   }

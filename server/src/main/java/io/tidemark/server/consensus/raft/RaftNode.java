@@ -162,13 +162,17 @@ final class RaftNode {
   }
 
   CompletableFuture<byte[]> proposeCommand(byte[] payload) {
+    return proposeCommand(payload, writer.getTerm());
+  }
+
+  CompletableFuture<byte[]> proposeCommand(byte[] payload, long term) {
     Proposal proposal = new Proposal(payload);
     if (pendingCommands.size() >= MAX_PENDING_COMMANDS) {
       proposal.fail(MAX_PENDING_COMMANDS + " commands are already pending");
     } else {
       pendingCommands.add(proposal);
       proposal.getResult().whenComplete((result, error) -> pendingCommands.remove(proposal));
-      proposal.submitTo(node, writer.getTerm());
+      proposal.submitTo(node, term);
     }
     return proposal.getResult().thenApply(ApplyResult::commandResult);
   }

@@ -1,4 +1,4 @@
-package io.tidemark.server.admin;
+package io.tidemark.server.topology;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
@@ -6,7 +6,6 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.consensus.MemberState;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.consensus.ShardMembers;
-import io.tidemark.server.topology.TopologyNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -18,20 +17,7 @@ import java.util.function.Supplier;
  * Decides on the primary whether a voter's id may pass to an observer now. It takes its clock as a
  * parameter. Confined to the topology's thread.
  */
-final class MoveGuard {
-  /**
-   * The body of a move.
-   *
-   * @param minPosition what the two other copies must have applied, so that neither lags
-   */
-  record Request(String nodeId, String observerId, long minPosition) {
-    Request {
-      if (nodeId == null || observerId == null) {
-        throw new IllegalArgumentException("node_id and observer_id are required");
-      }
-    }
-  }
-
+public final class MoveGuard {
   private final String localId;
   private final Supplier<MemberState> localStates;
   private final Supplier<ShardMembers> members;
@@ -40,7 +26,7 @@ final class MoveGuard {
   private List<TopologyNode> knownVoters = List.of();
   private long knownSinceNs;
 
-  MoveGuard(
+  public MoveGuard(
       String localId,
       Supplier<MemberState> localStates,
       Supplier<ShardMembers> members,
@@ -54,7 +40,7 @@ final class MoveGuard {
   }
 
   /** Throws {@code UNAVAILABLE} unless three exact, current copies remain after the move. */
-  void checkMove(Request request, List<TopologyNode> voters) {
+  void checkMove(MoveRequest request, List<TopologyNode> voters) {
     if (!voters.equals(knownVoters)) {
       knownVoters = voters;
       knownSinceNs = clockNs.getAsLong();
@@ -82,7 +68,7 @@ final class MoveGuard {
     checkCopy(request.observerId(), observers.apply(request.observerId()), request);
   }
 
-  private static void checkCopy(String nodeId, Optional<PeerStatus> report, Request request) {
+  private static void checkCopy(String nodeId, Optional<PeerStatus> report, MoveRequest request) {
     PeerStatus peer =
         report
             .filter(PeerStatus::isReachable)
