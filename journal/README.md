@@ -276,4 +276,4 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [A write without BEGIN causes a failover](bugs/write-without-begin.md)
 - [The cascade of an XA transaction matched a surviving child](bugs/xa-cascade-matches-surviving-child.md)
 - [An XA transaction gave other events after a failover](bugs/xa-events-after-failover.md)
-- [Moves (unfinished)](decisions/moves.md)
+- [Moves](decisions/moves.md)
