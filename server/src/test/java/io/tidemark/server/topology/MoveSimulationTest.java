@@ -45,10 +45,14 @@ class MoveSimulationTest {
     sendMove(moves.get(0));
     fleet.runFor(Duration.ofSeconds(1));
 
+    SimulatedMachine primary = shard.getLeader();
     var results = moves.stream().map(this::sendMove).toList();
     waitUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
 
     assertThat(shard.commands).hasSize(2);
+    assertThat(primary.getCache().getView().voters())
+        .extracting(TopologyNode::generation)
+        .containsExactlyInAnyOrder(1, 1, 2);
     assertThat(results).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
     assertThat(runMoves(moves)).hasSize(2);
   }
