@@ -93,7 +93,8 @@ public final class BundleCluster implements AutoCloseable {
 
   /** Returns the directory of the machine that the operator's file lists for {@code nodeId}. */
   public Path getMachine(String nodeId) {
-    return root.resolve(nodeId + "-generation-" + getNode(nodeId).generation());
+    NodeSpec node = directory.loadConfig().getMachine(nodeId);
+    return root.resolve(node.getMachineId() + "-generation-" + node.getCertificateGeneration());
   }
 
   public NodeSpec getNode(String nodeId) {
