@@ -81,6 +81,8 @@ final class NodesAddCommand extends BaseCommand {
         isSpare != (shard != NodeSpec.NO_SHARD), "expected either --shard, from 0, or --spare");
     if (isSpare) {
       Machine machine = parseMachine(directory, config.getVoters().get(0));
+      checkUsage(
+          machine.zone() != null || config.getVoters().get(0).zone() == null || !directory.hasBundles(), "a spare of this cluster needs a zone; write HOST@ZONE");
       printAddition(directory, "spare", new Spares(directory).addSpare(machine, basePort));
       return;
     }

@@ -48,11 +48,13 @@ class BundleMoveIT {
             "INSERT INTO shop.orders VALUES (1)");
         assertThat(cluster.runCommand("nodes", "move", "s0-a").stderr()).contains("no spare");
 
+        assertThat(cluster.runCommand("nodes", "add", "--spare", "--host=127.0.0.5").stderr()).contains("needs a zone");
+
         moveWithAnInterruption(cluster);
-        String spareId = addSpare(cluster, "127.0.0.5");
+        String spareId = addSpare(cluster, "127.0.0.5@b");
         cluster.startNodes(spareId);
         cluster.runCommand("nodes", "move", "s0-b").assertSuccess();
-        cluster.startNodes(addSpare(cluster, "127.0.0.6"));
+        cluster.startNodes(addSpare(cluster, "127.0.0.6@c"));
         cluster.runCommand("nodes", "move", "s0-c", "--host=127.0.0.6").assertSuccess();
 
         cluster.waitUntil(
@@ -73,7 +75,7 @@ class BundleMoveIT {
         assertThat(readOrderIds(client, 2)).containsExactly(1L, 2L);
         assertThat(oldAdmin.findPrimary(0)).isEmpty();
 
-        cluster.runCommand("nodes", "remove", addSpare(cluster, "127.0.0.7")).assertSuccess();
+        cluster.runCommand("nodes", "remove", addSpare(cluster, "127.0.0.7@a")).assertSuccess();
         assertThat(cluster.runCommand("topology", "--json").assertSuccess().stdout())
             .doesNotContain("127.0.0.7");
       }
