@@ -9,6 +9,7 @@ import io.tidemark.cli.bench.BenchWorkerCommand;
 import io.tidemark.cli.bench.DemoCommand;
 import io.tidemark.cli.bench.VerifyCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
+import io.tidemark.cli.config.ConfigCommand;
 import io.tidemark.cli.consumer.ClasspathCommand;
 import io.tidemark.cli.consumer.GroupsCommand;
 import io.tidemark.cli.consumer.ReadCommand;
@@ -32,6 +33,7 @@ import io.tidemark.cli.operator.PrometheusConfigCommand;
 import io.tidemark.cli.operator.RepairCommand;
 import io.tidemark.cli.operator.ReplaceNodeCommand;
 import io.tidemark.cli.operator.RollingRestartCommand;
+import io.tidemark.cli.operator.SchemaCommand;
 import io.tidemark.cli.operator.StatusCommand;
 import io.tidemark.cli.operator.SwitchoverCommand;
 import io.tidemark.cli.operator.TopCommand;
@@ -97,6 +99,8 @@ public final class Main {
           CertificatesCommand.class,
           PasswordsCommand.class,
           UpdateTimeZonesCommand.class,
+          SchemaCommand.class,
+          ConfigCommand.class,
           CheckConfigCommand.class,
           HaproxyConfigCommand.class,
           PrometheusConfigCommand.class,

@@ -88,6 +88,8 @@ public final class StatusReport {
             "VISIBLE",
             "MYSQL",
             "HTTP",
+            "VERSION",
+            "MYSQL_VERSION",
             "DETAIL");
     for (NodeStatus status : statuses) {
       table.addRow(
@@ -99,6 +101,8 @@ public final class StatusReport {
           status.visiblePosition(),
           status.mysqlAddress(),
           status.httpUrl(),
+          status.version(),
+          status.mysqlVersion(),
           status.detail());
     }
     return table.toString();

@@ -48,7 +48,8 @@ class BundleMoveIT {
             "INSERT INTO shop.orders VALUES (1)");
         assertThat(cluster.runCommand("nodes", "move", "s0-a").stderr()).contains("no spare");
 
-        assertThat(cluster.runCommand("nodes", "add", "--spare", "--host=127.0.0.5").stderr()).contains("needs a zone");
+        assertThat(cluster.runCommand("nodes", "add", "--spare", "--host=127.0.0.5").stderr())
+            .contains("needs a zone");
 
         moveWithAnInterruption(cluster);
         String spareId = addSpare(cluster, "127.0.0.5@b");

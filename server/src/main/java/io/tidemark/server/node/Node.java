@@ -105,7 +105,7 @@ public final class Node implements AutoCloseable {
 
   private Node(NodeConfig config) throws IOException {
     this.config = config;
-    settings = config.bindSettings(NodeSettings.class);
+    settings = ConfigService.bindSettings(config);
     tls = NodeTls.load(CertificateFiles.of(config));
     admin = addComponent(new AdminServices(config, tls, registry));
     monitor = addComponent(new ShardMonitor(config.self(), admin::getClientConfig, registry));
@@ -114,7 +114,7 @@ public final class Node implements AutoCloseable {
 
   /** Returns once the listeners are bound. The node then finds its role in the background. */
   public static Node start(NodeConfig config) throws IOException {
-    Node node = new Node(config);
+    Node node = new Node(ConfigService.fetchOverrides(config));
     try {
       node.startComponents();
     } catch (IOException | RuntimeException e) {
@@ -210,8 +210,9 @@ public final class Node implements AutoCloseable {
         new LocalNodeControl(
             admin, consensus, mysql, roles, repairs, flow, watermarks, servingState);
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
-    startListeners(membership, mysql.getEndpoint(), control, repairs);
+    BinaryServer listener = startListeners(membership, mysql.getEndpoint(), control, repairs);
     addComponent(roles).start();
+    components.push(listener::drainClients);
     monitor.start(consensus, watermarks);
   }
 
@@ -254,7 +255,7 @@ public final class Node implements AutoCloseable {
     return new Membership(consensus, consensus::addTo);
   }
 
-  private void startListeners(
+  private BinaryServer startListeners(
       Membership membership, MysqlEndpoint mysql, LocalNodeControl control, RepairService repairs)
       throws IOException {
     NodeSpec self = config.self();
@@ -304,7 +305,8 @@ public final class Node implements AutoCloseable {
             self.usesClientTls() ? tls::newListenerHandler : null,
             admin::getClientTopology);
     InetSocketAddress address = new InetSocketAddress(self.bindHost(), self.ports().binary());
-    addComponent(BinaryServer.start(address, listenerContext, settings.binary(), registry));
+    BinaryServer listener =
+        addComponent(BinaryServer.start(address, listenerContext, settings.binary(), registry));
 
     HttpBackend backend =
         new HttpBackend(
@@ -320,11 +322,13 @@ public final class Node implements AutoCloseable {
     httpServer.addOperatorRoutes(control);
     GroupEndpoints.addRoutes(httpServer);
     admin.start(consensus, observers, control, mysql, httpServer.getRouter());
+    addComponent(new ConfigService(admin, config, settings)).start(httpServer.getRouter());
     repairs.start(control, httpServer.getRouter());
     monitor.addTo(httpServer.getRouter());
     membership.routes().accept(httpServer.getRouter());
     httpServer.start(
         new HostPort(self.bindHost(), self.ports().http()), self.usesClientTls() ? tls : null);
+    return listener;
   }
 
   private EventPipeline createEventPipeline(CommittedLog log, MysqlEndpoint mysql) {

@@ -9,6 +9,9 @@
  * @property {Role} role
  * @property {number | null} pid
  * @property {string} mysql_address
+ * @property {string | null} [zone]
+ * @property {string | null} [version]
+ * @property {string | null} [mysql_version]
  * @property {number | null} term
  * @property {number | null} durable_position
  * @property {number | null} primary_visible_position
@@ -28,6 +31,9 @@
  * @property {number} read_count
  * @property {number} subscription_count
  * @property {number} latency_sample_count
+ * @property {number} disk_free_bytes
+ * @property {number} disk_total_bytes 0 from a node of commit e2265c8d
+ * @property {number} retained_seconds
  * @property {{upper_bound_ms: number, count: number}[]} latency_buckets
  */
 
@@ -43,6 +49,8 @@
  * @property {number | null} readRate
  * @property {number | null} readP99Ms
  * @property {number | null} subscriptionCount
+ * @property {number | null} diskUsePercent
+ * @property {number | null} retainedHours
  */
 
 /**
@@ -138,7 +146,13 @@ function createNodeSample({ status, metrics }, previous, knownDurable) {
     readRate: null,
     readP99Ms: null,
     subscriptionCount: metrics?.subscription_count ?? null,
+    diskUsePercent: null,
+    retainedHours: null,
   };
+  if (metrics?.disk_total_bytes) {
+    sample.diskUsePercent = 100 * (1 - metrics.disk_free_bytes / metrics.disk_total_bytes);
+    sample.retainedHours = metrics.retained_seconds / 3600;
+  }
   if (metrics && previous?.metrics && metrics.uptime_ms > previous.metrics.uptime_ms) {
     const seconds = (metrics.uptime_ms - previous.metrics.uptime_ms) / 1000;
     const transactionCount = computeIncrease(
