@@ -26,4 +26,10 @@ The cost is that the shard needs both other voters from the commit until that re
 
 Fencing on the applying thread for `replace-node` too was tried: a replaced leader then cannot tell its followers of the commit, and the command fails once. So only moves do it.
 
+## Tests
+
+`MoveSimulationTest` runs the agent, the guard and the store on a model of Raft and recovery, with kills, restarts, pauses, partitions and full disks during concurrent moves. Without the compare-and-set, 4 of 40 seeds have two recovering voters.
+`MoveIT` (`-Plong`, `-Dmove.cases=REGEX`) sends SIGKILL or SIGSTOP to each of five participants at three steps, under a load that checks the event sequence and read-backs.
+Not tested: partitions of real processes, the history checker, a quarantine during a move, and a move of 8 GiB at peak load.
+
 Replacing a lost machine without an operator is not built.

@@ -2,6 +2,7 @@ package io.tidemark.it.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cli.cluster.ObserverLayout;
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.client.JdbcClient;
 import io.tidemark.client.Subscription;
@@ -16,6 +17,7 @@ import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.server.admin.AdminClient;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.security.NodeTls;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -80,6 +82,22 @@ class BundleMoveIT {
         assertThat(cluster.runCommand("topology", "--json").assertSuccess().stdout())
             .doesNotContain("127.0.0.7");
       }
+    }
+  }
+
+  @Test
+  void haproxyVerifiesTheMachineOfAMovedVoter() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().clientTls().create()) {
+      NodeSpec voter = cluster.getConfig().getNode("s0-a");
+      NodeSpec moved = voter.moveTo(ObserverLayout.renameNode(voter, "spare-2"));
+      cluster
+          .getConfig()
+          .mapNodes(node -> node.equals(voter) ? moved : node)
+          .save(cluster.getLocalCluster().getDirectory().getConfigFile());
+
+      assertThat(cluster.runCommand("haproxy-config").assertSuccess().stdout())
+          .containsPattern("server s0-a .* verifyhost " + NodeTls.getCertificateName("spare-2"))
+          .containsPattern("server s0-b .* verifyhost " + NodeTls.getCertificateName("s0-b"));
     }
   }
 
