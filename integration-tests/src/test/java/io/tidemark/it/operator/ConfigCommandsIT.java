@@ -10,6 +10,7 @@ import io.tidemark.protocol.json.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -81,6 +82,25 @@ class ConfigCommandsIT {
 
     assertThat(result.stderr()).contains(problem);
     assertThat(cluster.runCommand("config", "list").assertSuccess().stdout()).doesNotContain("777");
+  }
+
+  @Test
+  void concurrentChangeIsEitherAppliedOrRefused() throws Exception {
+    List<String> keys = List.of("table_open_cache", "thread_cache_size");
+    var commands =
+        keys.stream()
+            .map(key -> new FutureTask<>(() -> cluster.runCommand("config", "set", key + "=500")))
+            .toList();
+    commands.forEach(command -> new Thread(command).start());
+
+    for (int index = 0; index < keys.size(); index++) {
+      var result = commands.get(index).get();
+      commands.get(1 - index).get();
+      String listed = cluster.runCommand("config", "list").assertSuccess().stdout();
+      assertThat(listed.contains(keys.get(index))).isEqualTo(result.exitStatus() == 0);
+      assertThat(result.stderr().contains("a concurrent command"))
+          .isEqualTo(result.exitStatus() != 0);
+    }
   }
 
   @Test

@@ -51,8 +51,8 @@ class ConsoleFleetIT {
         page.waitForText("comparison", "2027-01-02 03:04:05 UTC");
         page.waitForText("shards", "s41-c lagging");
         page.waitForText("nodes", "s41-c lagging 1,234,567 tx, ≥ ");
-        page.waitForText("nodes", "63% 72 h");
-        page.waitForText("nodes", "eu-west-1a 0.1.0-202701101230-ge2265c8d 9.3.0");
+        page.waitForText("machines", "63% 72 h");
+        page.waitForText("machines", "eu-west-1a 0.1.0-202701101230-ge2265c8d 9.3.0");
         page.saveScreenshot("console-48-shards.png");
 
         mocksById.get("s30-a").setResponseDelay(Duration.ofMillis(700));

@@ -117,15 +117,16 @@ export function renderShard(shard, samples) {
         "Reads/s",
         "Read p99",
         "Subscriptions",
-        "Disk use",
-        "Retained log",
-        "MySQL",
-        "Zone",
-        "Version",
-        "MySQL version",
         "Detail",
       ],
       nodes.map(createNodeRow),
+    ),
+  );
+  updateChildren(
+    getElement("machines"),
+    createTable(
+      ["Node", "Disk use", "Retained log", "MySQL", "Zone", "Version", "MySQL version"],
+      nodes.map(createMachineRow),
     ),
   );
   renderComparison(nodes.map((node) => node.status));
@@ -165,13 +166,23 @@ function createNodeRow(node) {
     formatNumber(node.readRate),
     formatNumber(node.readP99Ms, " ms"),
     formatNumber(node.subscriptionCount),
-    formatNumber(node.diskUsePercent, "%"),
-    formatNumber(node.retainedHours, " h"),
+    status.detail,
+  ];
+}
+
+/**
+ * @param {NodeSample} node
+ * @returns {import("./dom.js").Content[]}
+ */
+function createMachineRow({ status, diskUsePercent, retainedHours }) {
+  return [
+    status.id,
+    formatNumber(diskUsePercent, "%"),
+    formatNumber(retainedHours, " h"),
     status.mysql_address,
     status.zone ?? "",
     status.version ?? "",
     status.mysql_version ?? "",
-    status.detail,
   ];
 }
 
