@@ -31,6 +31,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Commit stalls](decisions/commit-stalls.md)
 - [Comparing and repairing copies](decisions/compare-and-repair.md)
 - [Consumer groups without a coordinator](decisions/consumer-groups.md)
+- [Settings without copied files](decisions/config-overrides.md)
 - [Changing credentials on a running cluster](decisions/credential-changes.md)
 - [Debezium compatibility and failed shards in the Kafka connector](decisions/debezium-compatibility.md)
 - [What random SQL found on a whole cluster](decisions/differential-test.md)
