@@ -31,6 +31,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Commit stalls](decisions/commit-stalls.md)
 - [Comparing and repairing copies](decisions/compare-and-repair.md)
 - [Consumer groups without a coordinator](decisions/consumer-groups.md)
+- [Settings without copied files](decisions/config-overrides.md)
 - [Changing credentials on a running cluster](decisions/credential-changes.md)
 - [Debezium compatibility and failed shards in the Kafka connector](decisions/debezium-compatibility.md)
 - [What random SQL found on a whole cluster](decisions/differential-test.md)
@@ -46,6 +47,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Flush pacing](decisions/flush-pacing.md)
 - [Pacing by the link's delay](decisions/link-pacing.md)
 - [Packets, rounds and CPU of a commit](decisions/commit-path.md)
+- [Commits and the applier on machines whose cores are withheld](decisions/starved-commits.md)
 - [A log that may have lost writes forks into a new history](decisions/forks.md)
 - [Garbage collection](decisions/garbage-collection.md)
 - [Where a group starts, and what its offset covers](decisions/group-starts.md)
