@@ -1,10 +1,12 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.support.CommandException;
+import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
 import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.config.ShardSpec;
+import io.tidemark.server.topology.Topology;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,16 @@ import org.jspecify.annotations.Nullable;
 public record ObserverLayout(ShardSpec shard, List<NodeSpec> existingNodes) {
   private static final int PORT_COUNT = Ports.DEFAULTS.toList().size();
   private static final int MIN_PORT = 1024;
+
+  /** Returns the layout for {@code shard} that avoids all machines of both lists. */
+  public static ObserverLayout of(ClusterConfig config, Topology topology, int shard) {
+    return new ObserverLayout(
+        config.shards().get(shard),
+        Stream.concat(
+                config.getMachines().stream(),
+                topology.listNodes().stream().map(node -> node.toNodeSpec(shard)))
+            .toList());
+  }
 
   /** Returns an observer on {@code machine}, with the first voter's ports unless they are taken. */
   public NodeSpec createRemoteNode(Machine machine) {
@@ -53,7 +66,9 @@ public record ObserverLayout(ShardSpec shard, List<NodeSpec> existingNodes) {
     int shardPort =
         shard.nodes().stream().mapToInt(node -> node.ports().mysql()).min().orElseThrow();
     return IntStream.concat(
-            IntStream.of(shardPort + LocalCluster.PORTS_PER_SHARD - PORT_COUNT),
+            // After a move, the lowest port no longer tells where the shard's range ends.
+            IntStream.of(shardPort + LocalCluster.PORTS_PER_SHARD - PORT_COUNT)
+                .filter(port -> shard.nodes().stream().allMatch(node -> node.machine() == null)),
             IntStream.iterate(
                 Collections.min(usedPorts) - PORT_COUNT,
                 port -> port >= MIN_PORT,
@@ -68,6 +83,14 @@ public record ObserverLayout(ShardSpec shard, List<NodeSpec> existingNodes) {
             () -> new CommandException("found no free ports for an observer; pass --base-port"));
   }
 
+  /** Returns {@code node}, a result of this class, with the id and data directory {@code name}. */
+  public static NodeSpec renameNode(NodeSpec node, String name) {
+    Path dataDirectory = node.dataDirectory().resolveSibling(name);
+    return new NodeSpec(
+            name, node.shard(), node.host(), node.bindHost(), node.ports(), dataDirectory, Map.of())
+        .withZone(node.zone());
+  }
+
   private NodeSpec createNode(Machine machine, String bindHost, Ports ports) {
     Path siblingDirectory = shard.nodes().get(0).dataDirectory();
     // A voter keeps the directory of the observer from which it was promoted.
@@ -79,7 +102,7 @@ public record ObserverLayout(ShardSpec shard, List<NodeSpec> existingNodes) {
                     existingNodes.stream()
                         .noneMatch(
                             node ->
-                                node.id().equals(candidate)
+                                node.getMachineId().equals(candidate)
                                     || node.dataDirectory().endsWith(candidate)))
             .findFirst()
             .orElseThrow();

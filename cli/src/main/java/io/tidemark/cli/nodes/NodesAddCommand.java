@@ -4,6 +4,7 @@ import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.Machine;
 import io.tidemark.cli.cluster.ObserverLayout;
+import io.tidemark.cli.cluster.Spares;
 import io.tidemark.cli.cluster.TopologyChanges;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
@@ -39,8 +40,13 @@ import picocli.CommandLine.Option;
 final class NodesAddCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;
 
-  @Option(names = "--shard", required = true, paramLabel = "S", description = "The shard.")
-  private int shard;
+  @Option(names = "--shard", paramLabel = "S", description = "The observer's shard.")
+  private int shard = NodeSpec.NO_SHARD;
+
+  @Option(
+      names = "--spare",
+      description = "Add a spare machine for 'nodes move' instead, which has no shard.")
+  private boolean isSpare;
 
   @Option(
       names = "--host",
@@ -72,6 +78,18 @@ final class NodesAddCommand extends BaseCommand {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     ClusterConfig config = directory.loadConfig();
     checkUsage(
+        isSpare != (shard != NodeSpec.NO_SHARD), "expected either --shard, from 0, or --spare");
+    if (isSpare) {
+      Machine machine = parseMachine(directory, config.getVoters().get(0));
+      checkUsage(
+          machine.zone() != null
+              || config.getVoters().get(0).zone() == null
+              || !directory.hasBundles(),
+          "a spare of this cluster needs a zone; write HOST@ZONE");
+      printAddition(directory, "spare", new Spares(directory).addSpare(machine, basePort));
+      return;
+    }
+    checkUsage(
         shard >= 0 && shard < config.shards().size(),
         "--shard=%d is not in the range 0 to %d".formatted(shard, config.shards().size() - 1));
     Machine machine = parseMachine(directory, config.shards().get(shard).nodes().get(0));
@@ -90,12 +108,7 @@ final class NodesAddCommand extends BaseCommand {
     directory.runReplacement(shard, () -> added.add(addObserver(directory, changes, machine)));
     NodeSpec observer = added.get(0);
     if (directory.hasBundles()) {
-      printResult(
-          "Added observer %s. To finish, copy %s to /etc/tidemark on %s, and start the node with an empty data directory."
-              .formatted(
-                  observer.id(),
-                  directory.getBundlesDirectory().resolve(observer.id()),
-                  observer.host()));
+      printAddition(directory, "observer", observer);
       return;
     }
     printProgress("Added observer " + observer.id() + "; waiting until it serves ...");
@@ -104,6 +117,14 @@ final class NodesAddCommand extends BaseCommand {
     cluster.waitUntilServing(observer.id(), timeout);
     printResult(
         StatusReport.formatTable(cluster.getAdminClient().fetchStatusesWithObservers(shard)));
+  }
+
+  private void printAddition(ClusterDirectory directory, String kind, NodeSpec node) {
+    String instruction =
+        " To finish, copy %s to /etc/tidemark on %s, and start the node with an empty data directory."
+            .formatted(directory.getBundlesDirectory().resolve(node.id()), node.host());
+    printResult(
+        "Added %s %s.%s".formatted(kind, node.id(), directory.hasBundles() ? instruction : ""));
   }
 
   private Machine parseMachine(ClusterDirectory directory, NodeSpec voter) {
@@ -149,46 +170,46 @@ final class NodesAddCommand extends BaseCommand {
                         && machine.equals(new Machine(node.host(), node.zone())))
             .findFirst()
             .orElseGet(() -> parseArgument(() -> createObserver(directory, topology, machine)));
+    parseArgument(() -> addTo(config.shards().get(shard), observer));
     PrivateFiles.write(pendingFile, observer.id());
-    directory.changeShard(
-        shard,
-        spec -> parseArgument(() -> addTo(spec, observer)),
-        () ->
-            changes.changeTopology(
-                current -> {
-                  Topology.Shard known = current.shards().get(shard);
-                  return current.withShard(
-                      known.withObservers(
-                          parseArgument(() -> addTo(known.toShardSpec(), observer))
-                              .observers()
-                              .stream()
-                              .map(TopologyNode::of)
-                              .toList()));
-                }));
+    registerObserver(directory, changes, observer);
     return observer;
   }
 
+  /** Adds {@code observer} to the topology, and then to the directory. Idempotent. */
+  static void registerObserver(
+      ClusterDirectory directory, TopologyChanges changes, NodeSpec observer)
+      throws IOException, InterruptedException {
+    directory.changeShard(
+        observer.shard(),
+        spec -> addTo(spec, observer),
+        () ->
+            changes.changeTopology(
+                current -> {
+                  Topology.Shard known = current.shards().get(observer.shard());
+                  List<NodeSpec> observers = addTo(known.toShardSpec(), observer).observers();
+                  return current.withShard(
+                      known.withObservers(observers.stream().map(TopologyNode::of).toList()));
+                }));
+  }
+
   private NodeSpec createObserver(ClusterDirectory directory, Topology topology, Machine machine) {
-    ClusterConfig config = directory.loadConfig();
-    List<NodeSpec> nodes =
-        Stream.concat(
-                config.getNodes().stream(),
-                topology.listNodes().stream().map(node -> node.toNodeSpec(shard)))
-            .toList();
-    var layout = new ObserverLayout(config.shards().get(shard), nodes);
+    var layout = ObserverLayout.of(directory.loadConfig(), topology, shard);
     return directory.hasBundles()
         ? layout.createRemoteNode(machine)
         : layout.createLocalNode(machine.zone(), basePort);
   }
 
   private static ShardSpec addTo(ShardSpec spec, NodeSpec observer) {
-    // The file's entry can have settings that the topology's lacks.
-    boolean isListed =
-        spec.observers().stream()
-            .anyMatch(node -> TopologyNode.of(node).equals(TopologyNode.of(observer)));
-    return isListed
-        ? spec
-        : spec.withObservers(
-            Stream.concat(spec.observers().stream(), Stream.of(observer)).toList());
+    // A move can have made it a voter since an interrupted command added it.
+    if (spec.listAllNodes().stream()
+        .anyMatch(
+            node ->
+                node.getMachineId().equals(observer.id())
+                    && node.getBinaryAddress().equals(observer.getBinaryAddress()))) {
+      return spec;
+    }
+    return spec.withObservers(
+        Stream.concat(spec.observers().stream(), Stream.of(observer)).distinct().toList());
   }
 }

@@ -10,11 +10,13 @@ import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.wire.Message;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.consensus.ObserverLinks;
 import io.tidemark.server.http.HttpRouter;
 import io.tidemark.server.log.ReplicatedState;
 import io.tidemark.server.role.NodeControl;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.security.NodeTls;
+import io.tidemark.server.topology.MoveGuard;
 import io.tidemark.server.topology.TopologyAgent;
 import io.tidemark.server.topology.TopologyNode;
 import java.io.IOException;
@@ -46,7 +48,7 @@ public final class AdminServices implements AutoCloseable {
     this.apiKeys = new ApiKeys(config.credentials());
     this.keyStore = new ServiceKeyStore(apiKeys);
     this.passwordRoutes = new PasswordRoutes(config.credentials());
-    this.topology = new TopologyService(config, registry);
+    this.topology = new TopologyService(config, tls, registry);
     this.reloader = new ConfigReloader(config, topology.getView(), tls, registry);
     this.collector = new OverviewCollector(reloader::getClientConfig);
     this.registry = registry;
@@ -96,7 +98,11 @@ public final class AdminServices implements AutoCloseable {
 
   /** Adds the HTTP routes and starts to watch the configuration files. */
   public void start(
-      Consensus consensus, NodeControl control, MysqlEndpoint mysql, HttpRouter router)
+      Consensus consensus,
+      ObserverLinks observers,
+      NodeControl control,
+      MysqlEndpoint mysql,
+      HttpRouter router)
       throws IOException {
     var synchronizer =
         new ServiceKeySynchronizer(shard, this::getClientConfig, keyStore, consensus);
@@ -127,6 +133,15 @@ public final class AdminServices implements AutoCloseable {
             () -> control.getStatus().role() == NodeRole.PRIMARY);
     new ConsoleRoutes(control, registry, collector).addTo(router);
     TopologyAgent agent = topology.start(consensus, reloader, router);
+    TopologyRoutes.addMoveRoute(
+        router,
+        agent,
+        new MoveGuard(
+            getNodeConfig().self().id(),
+            consensus.getLocalState()::getState,
+            consensus::getMembers,
+            observers::findLiveObserver,
+            System::nanoTime));
     reloader.start(mysql, agent::setFile);
   }
 

@@ -22,8 +22,9 @@ public record NodeConfig(
    * @throws ConfigException if a file is unreadable or invalid, or {@code nodeId} is unknown
    */
   public static NodeConfig load(Path clusterConfigFile, String nodeId) {
-    ClusterConfig cluster = ClusterConfig.load(clusterConfigFile);
-    NodeSpec self = cluster.getNode(nodeId);
+    ClusterConfig cluster =
+        MachineAssignment.applyTo(ClusterConfig.load(clusterConfigFile), nodeId);
+    NodeSpec self = cluster.getMachine(nodeId);
     return new NodeConfig(
         clusterConfigFile,
         cluster,
@@ -63,7 +64,7 @@ public record NodeConfig(
 
   /** Returns this node's own memory-backed directory, which may not exist yet. */
   public Path getMarkerDirectory() {
-    return cluster.markerDirectory().resolve(self.id());
+    return cluster.markerDirectory().resolve(self.getMachineId());
   }
 
   /** Returns the user's {@code mysqld} options by name, in file order. */

@@ -176,6 +176,60 @@ public final class TopologyAgent {
         });
   }
 
+  /**
+   * Gives a voter id to the machine of an observer, through the shard's log only, and only in the
+   * term in which {@code guard} has permitted it. Idempotent.
+   */
+  public CompletableFuture<TopologyNode> moveVoter(MoveRequest move, MoveGuard guard) {
+    return runRequest(
+        () -> {
+          long term = context.log().getLeaderTerm();
+          readLog();
+          publishView();
+          Shard voters = cache.getVoters();
+          TopologyNode previous = TopologyRules.getVoter(voters, move.nodeId());
+          if (move.observerId().equals(previous.machine())) {
+            return CompletableFuture.completedFuture(previous);
+          }
+          TopologyRules.checkMove(voters, move);
+          if (term == CommandLog.NO_TERM || !isInTopology(move)) {
+            throw TidemarkException.of(
+                ErrorCode.UNAVAILABLE,
+                "node %s does not lead an upgraded shard whose topology has generation %d of %s"
+                    .formatted(cache.getNodeId(), move.generation(), move.nodeId()));
+          }
+          TopologyNode moved =
+              TopologyNode.of(
+                  previous.toNodeSpec(cache.getShard()).moveTo(getObserver(move.observerId())));
+          TopologyRules.checkReplacement(cache.getTopology(), voters, moved);
+          guard.checkMove(move, voters.nodes());
+          byte[] command = VoterStore.encodeMove(cache.getClusterId(), moved, voters.nodes());
+          return awaitBinding(
+                  context.log().submitCommandInTerm(VoterStore.STATE_NAME, command, term))
+              .thenApply(this::storeVoter);
+        });
+  }
+
+  /** If the topology skipped a generation, that machine would stay listed as an observer. */
+  private boolean isInTopology(MoveRequest move) {
+    TopologyDocument document = cache.getView().document();
+    return document != null
+        && document.topology().listNodes().stream()
+            .anyMatch(
+                node -> node.id().equals(move.nodeId()) && node.generation() == move.generation());
+  }
+
+  private NodeSpec getObserver(String observerId) {
+    return cache.getView().cluster().shards().get(cache.getShard()).observers().stream()
+        .filter(node -> node.id().equals(observerId))
+        .findAny()
+        .orElseThrow(
+            () ->
+                TidemarkException.of(
+                    ErrorCode.UNAVAILABLE,
+                    "node %s knows no observer '%s'".formatted(cache.getNodeId(), observerId)));
+  }
+
   private TopologyNode storeVoter(TopologyNode voter) {
     publishView();
     if (isStorageFailing) {
@@ -187,22 +241,24 @@ public final class TopologyAgent {
   }
 
   private CompletableFuture<TopologyNode> commitVoter(TopologyNode voter) {
-    return context
-        .log()
-        .submitCommand(VoterStore.STATE_NAME, VoterStore.encodeCommand(cache.getClusterId(), voter))
-        .handleAsync(
-            (result, failure) -> {
-              if (failure != null) {
-                throw TidemarkException.of(
-                    ErrorCode.UNAVAILABLE,
-                    "shard " + cache.getShard() + " did not confirm the replacement",
-                    failure);
-              }
-              TopologyNode committed = VoterStore.decodeResult(result);
-              cache.offerCommittedVoter(committed);
-              return committed;
-            },
-            context.executor());
+    byte[] command = VoterStore.encodeCommand(cache.getClusterId(), voter);
+    return awaitBinding(context.log().submitCommand(VoterStore.STATE_NAME, command));
+  }
+
+  private CompletableFuture<TopologyNode> awaitBinding(CompletableFuture<byte[]> commit) {
+    return commit.handleAsync(
+        (result, failure) -> {
+          if (failure != null || result.length == 0) {
+            throw TidemarkException.of(
+                ErrorCode.UNAVAILABLE,
+                "shard " + cache.getShard() + " did not confirm the replacement",
+                failure);
+          }
+          TopologyNode committed = VoterStore.decodeResult(result);
+          cache.offerCommittedVoter(committed);
+          return committed;
+        },
+        context.executor());
   }
 
   /** Commits the replacements that the shard's log lacks, and then has the topology copy them. */
@@ -255,15 +311,9 @@ public final class TopologyAgent {
     }
   }
 
-  /**
-   * A view takes effect even if it cannot be stored, because a full disk must not delay a fence.
-   */
-  @SuppressWarnings("ReferenceEquality") // The cache replaces its view only after a change.
+  /** A full disk must not delay a fence, so a view takes effect before it is stored. */
   private void publishView() {
-    if (publishedView != cache.getView()) {
-      publishedView = cache.getView();
-      context.listener().accept(publishedView);
-    }
+    notifyListener();
     try {
       cache.storeChanges();
       isStorageFailing = false;
@@ -272,6 +322,15 @@ public final class TopologyAgent {
         LOGGER.warn("Cannot store the topology; retrying: {}", e.toString());
       }
       isStorageFailing = true;
+    }
+    notifyListener();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The cache replaces its view only after a change.
+  private void notifyListener() {
+    if (publishedView != cache.getView()) {
+      publishedView = cache.getView();
+      context.listener().accept(publishedView);
     }
   }
 

@@ -118,11 +118,7 @@ public final class TopologyRules {
 
   /** Checks that {@code replacement} may succeed the voter of its id in {@code shard}. */
   static void checkReplacement(Topology current, Shard shard, TopologyNode replacement) {
-    TopologyNode previous = shard.findVoter(replacement.id());
-    if (previous == null) {
-      throw new IllegalArgumentException(
-          "shard %d has no voter '%s'".formatted(shard.shard(), replacement.id()));
-    }
+    TopologyNode previous = getVoter(shard, replacement.id());
     if (previous.generation() >= replacement.generation()) {
       throw createConflictError(previous);
     }
@@ -130,10 +126,31 @@ public final class TopologyRules {
         shard.nodes().stream().map(node -> node.equals(previous) ? replacement : node).toList();
     shard.withNodes(voters).toShardSpec().checkZones();
     for (TopologyNode other : current.listNodes()) {
-      if (!other.id().equals(replacement.id())) {
+      if (!other.id().equals(replacement.id()) && !other.id().equals(replacement.machine())) {
         checkResources(List.of(other, replacement));
       }
     }
+  }
+
+  /**
+   * Checks that no concurrent command has replaced the voter of {@code move}, or used its observer.
+   */
+  static void checkMove(Shard shard, MoveRequest move) {
+    for (TopologyNode voter : shard.nodes()) {
+      if (move.observerId().equals(voter.machine())
+          || (voter.id().equals(move.nodeId()) && voter.generation() > move.generation())) {
+        throw createConflictError(voter);
+      }
+    }
+  }
+
+  static TopologyNode getVoter(Shard shard, String nodeId) {
+    TopologyNode voter = shard.findVoter(nodeId);
+    if (voter == null) {
+      throw new IllegalArgumentException(
+          "shard %d has no voter '%s'".formatted(shard.shard(), nodeId));
+    }
+    return voter;
   }
 
   static IllegalArgumentException createConflictError(TopologyNode current) {
@@ -156,7 +173,7 @@ public final class TopologyRules {
   private static void checkUniqueIds(Topology topology) {
     Set<String> ids = new HashSet<>();
     for (TopologyNode node : topology.listNodes()) {
-      if (!ids.add(node.id())) {
+      if (!ids.add(node.id()) || (node.machine() != null && !ids.add(node.machine()))) {
         throw new IllegalArgumentException("duplicate node id '%s'".formatted(node.id()));
       }
     }
