@@ -39,6 +39,34 @@ So of nine wake-ups until the commit, only step 3 can be removed without a chang
 because a guest cannot avoid a core that its host withholds. The round trip is about 2 ms, with TLS, 1,458 tx/s and 128 writers. With 30% withheld it gives 2 transactions per entry and 6 ms from proposal to acknowledgment, like the second row above.
 It does not model the fleet's tunnel, which costs CPU and a wake-up for each packet.
 
+## The commit path
+
+`capture-variants.patch` at `aec163a4` switches the variants while one shard runs. Each row is one change by itself. Figures are the median second's commit p50 / p99 in ms, of phases of 6 s on 32 quiet virtual cores.
+
+| Variant | Nothing withheld | 15% of each node, two runs | 30% of the primary and 10% of the others, two runs | 30% of each node | The primary's node, cores at 15% |
+| --- | --- | --- | --- | --- | --- |
+| None, the last phase | 7.1 / 12 | 11.3 / 28; 11.4 / 27 | 19.8 / 55; 20.1 / 54 | 24.8 / 66 | 0.56; 0.60 |
+| None, the first phase | 8.0 / 13 | 10.2 / 25; 10.7 / 26 | 21.5 / 59; 20.4 / 57 | 19.4 / 57 | 0.64; 0.76 |
+| **The node fsyncs the binlog every 400 ms, instead of `sync_binlog=500`** | 7.6 / 20 | 11.0 / 27; 10.3 / 22 | 19.9 / 50; 19.3 / 52 | 21.2 / 54 | 0.62; 0.55 |
+| The capture waits while 2 entries are in flight | 8.6 / 16 | 13.9 / 33; 12.1 / 27 | 23.4 / 55; 21.6 / 50 | 22.7 / 60 | 0.50; 0.59 |
+| The same with 3 | 9.2 / 20 | 12.1 / 29; 11.4 / 26 | 19.7 / 46; 19.3 / 54 | 19.5 / 49 | 0.50; 0.54 |
+| The capture waits half a round after each entry | 9.3 / 51 | 14.3 / 31; 12.2 / 26 | 25.4 / 60; 23.1 / 63 | 26.0 / 61 | 0.45; 0.47 |
+| A quarter of a round | 8.5 / 27 | 12.7 / 31; 11.3 / 25 | 22.3 / 50; 19.5 / 48 | 19.8 / 51 | 0.50; 0.46 |
+
+The background fsync lowers p99 by about 7% under steal, which is near the noise. Its one phase without steal was worse. We keep it because an fsync inside MySQL's sync stage stops every commit.
+
+We had expected a starved primary to need explicit batching. It already batches, because the capture reads all that has arrived. A capture that waits adds two wake-ups when an entry commits: its own, and `raft-io`'s.
+So the limit is in `TermWriter` instead. The capture goes on reading, and `raft-io` sends the waiting entries in the task that commits a batch. That also removes step 3 for them.
+
+| Batches in flight | Nothing withheld | 15% | 30% | Cores without steal: the primary's node; a replica's |
+| --- | --- | --- | --- | --- |
+| No limit | 8.8 / 22; 8.1 / 15; 7.9 / 14 | 12.3 / 30; 21 / 51; 12.6 / 32 | 28 / 86; 24 / 67; 22 / 51 | 0.94, 0.82, 0.75; 0.79, 0.68, 0.57 |
+| **3** | 28 / 55; 7.8 / 15 | 10.9 / 27; 11.9 / 28 | 52 / 113; 18 / 52 | 0.96, 0.65; 0.62, 0.47 |
+| 2 | 9.7 / 18; 19 / 54 | 13.4 / 33; 40 / 108 | 28 / 70; 41 / 91 | 0.73, 0.59; 0.61, 0.50 |
+
+That machine's own host withheld 1 to 2 cores on average. The slow phases occurred in both shards of a run at once, so we attribute them to the host, but both shards also ran the same variant then.
+In the other phases, a limit of 3 cost no latency and saved about 0.1 cores on each node. **That gain is likely, not proven.** With 40% of the primary withheld, 2,200 tx/s built a backlog in some phases with each variant, so no gain in the highest rate is shown.
+
 ## The applier
 
 MySQL 9.3 always has a worker. Its default scheduler hands over a transaction only when that worker is idle, so each transaction costs two serial wake-ups, and the coordinator spins once there is a backlog.
@@ -52,6 +80,8 @@ MySQL 9.3 always has a worker. Its default scheduler hands over a transaction on
 | **1 worker, `replica_parallel_type=DATABASE`** | 7,830; 7,380 | 4,623; 5,051 | 4,252; 4,945 | 4,379; 4,321 | 152 to 229 |
 | The same with `replica_checkpoint_group=8192` | 7,762; 8,923 | 5,272; 5,572 | 4,006; 3,962 | 3,455; 4,141 | 161 to 212 |
 | `DATABASE` with `GTID_ONLY` | 11,771; 11,366 | 9,065; 9,429 | 7,250; 7,697 | 5,720; 5,936 | 111 to 132 |
+
+In the model without steal, the worker's and the coordinator's wake-ups fell from 8,200 to 850 a second. On 16 shards of separate machines, the median replica's MySQL used 0.31 cores, against 0.6 in the full-size run.
 
 `DATABASE` queues the events. We had [rejected it](lost-zone.md#the-applier-on-a-starved-host) after one sample at 25%, where it gains least. It is deprecated and gone in 9.5, so the node uses it on 9.3 and 9.4.
 
@@ -73,4 +103,4 @@ It did so to shorten a failover, and none is possible with a node lost. Reads fr
 | A higher target backlog | A batch job fills it in seconds, and delays the failover after each restart. |
 | **Allow twice the rate from before the loss, up to a backlog of 15 to 30 s** | Chosen. A new burst of writes is limited as before. It lasts while the returned node catches up, for 5 minutes at most. |
 
-The cost is that uncached reads on that replica wait for its backlog, and that a failover before the returned node has caught up can take up to 30 s. `FlowPolicyTest` has the cases.
+The cost is that uncached reads on that replica wait for its backlog, and that a failover before the returned node has caught up can take up to 30 s. `FlowPolicyTest` has the cases. A run of the model with one frozen and one starved replica exceeded its time limit with both builds, and gave no result.
