@@ -30,6 +30,12 @@ Fencing on the applying thread for `replace-node` too was tried: a replaced lead
 
 `MoveSimulationTest` runs the agent, the guard and the store on a model of Raft and recovery, with kills, restarts, pauses, partitions and full disks during concurrent moves. Without the compare-and-set, 4 of 40 seeds have two recovering voters.
 `MoveIT` (`-Plong`, `-Dmove.cases=REGEX`) sends SIGKILL or SIGSTOP to each of five participants at three steps, under a load that checks the event sequence and read-backs.
-Not tested: partitions of real processes, the history checker, a quarantine during a move, and a move of 8 GiB at peak load.
+A quarantine during a move was tried once, with a prepared XA transaction: the command waited for its commit and the repair, and the row survived all three moves.
+Not tested: partitions of real processes, the history checker, and a move of 8 GiB at peak load.
+
+## Open
+
+If the primary is lost for good between the commit and the end of the new machine's recovery, `replace-node` leaves two recovering voters, and the log forks without `--accept-data-loss`.
+That loses a write only if the third voter and the observer both lack it, and the fenced machine still has it on disk. This is from reading the code; no test shows it.
 
 Replacing a lost machine without an operator is not built.
