@@ -65,7 +65,7 @@ None of these is applied. Every packet saved costs latency, which is the key num
 Replicas' links get their relief from [pacing](link-pacing.md) instead: their Raft packets are a tenth of their load.
 
 The best trade is two entries in flight: a third fewer packets and 0.5 cores less per shard, for 1.1 ms at p50 and about 2 ms at p99. It changes only the capture, and no peer message.
-Apply it if cores become scarcer than milliseconds. It has not been tested under faults. [A later form](starved-commits.md#the-commit-path) of it is applied.
+Apply it if cores become scarcer than milliseconds. It has not been tested under faults. [Under withheld cores](starved-commits.md#the-commit-path) it showed no clear gain either.
 
 On 16 shards with noisy hosts, commits then took 12.6 / 58 ms beside the model's floor of 7 / 52. The tail is the hosts'. The median's gap is about the half round that MySQL's commit stage adds, and the threads' wake-ups.
 

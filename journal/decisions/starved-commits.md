@@ -56,16 +56,19 @@ It does not model the fleet's tunnel, which costs CPU and a wake-up for each pac
 The background fsync lowers p99 by about 7% under steal, which is near the noise. Its one phase without steal was worse. We keep it because an fsync inside MySQL's sync stage stops every commit.
 
 We had expected a starved primary to need explicit batching. It already batches, because the capture reads all that has arrived. A capture that waits adds two wake-ups when an entry commits: its own, and `raft-io`'s.
-So the limit is in `TermWriter` instead. The capture goes on reading, and `raft-io` sends the waiting entries in the task that commits a batch. That also removes step 3 for them.
+So we also tried a limit in `TermWriter`. The capture goes on reading, and `raft-io` sends the waiting entries in the task that commits a batch. That also removes step 3 for them.
 
 | Batches in flight | Nothing withheld | 15% | 30% | Cores without steal: the primary's node; a replica's |
 | --- | --- | --- | --- | --- |
 | No limit | 8.8 / 22; 8.1 / 15; 7.9 / 14 | 12.3 / 30; 21 / 51; 12.6 / 32 | 28 / 86; 24 / 67; 22 / 51 | 0.94, 0.82, 0.75; 0.79, 0.68, 0.57 |
-| **3** | 28 / 55; 7.8 / 15 | 10.9 / 27; 11.9 / 28 | 52 / 113; 18 / 52 | 0.96, 0.65; 0.62, 0.47 |
+| 3 | 28 / 55; 7.8 / 15 | 10.9 / 27; 11.9 / 28 | 52 / 113; 18 / 52 | 0.96, 0.65; 0.62, 0.47 |
 | 2 | 9.7 / 18; 19 / 54 | 13.4 / 33; 40 / 108 | 28 / 70; 41 / 91 | 0.73, 0.59; 0.61, 0.50 |
 
 That machine's own host withheld 1 to 2 cores on average. The slow phases occurred in both shards of a run at once, so we attribute them to the host, but both shards also ran the same variant then.
-In the other phases, a limit of 3 cost no latency and saved about 0.1 cores on each node. **That gain is likely, not proven.** With 40% of the primary withheld, 2,200 tx/s built a backlog in some phases with each variant, so no gain in the highest rate is shown.
+In the other phases, a limit of 3 cost no latency and saved about 0.1 cores on each node. With 40% of the primary withheld, 2,200 tx/s built a backlog in some phases with each variant, so no gain in the highest rate is shown.
+
+On 16 shards of separate machines, one run each, the limit of 3 gave a commit p50 of 6.6 ms against 7.4, the median shard's p99 22.8 against 21.3, 9,900 packets/s against 10,200, and equal cores.
+**No limit is applied:** that is no clear gain, and on a long round trip each entry would wait for a part of it. The patch keeps the code.
 
 ## The applier
 
@@ -104,3 +107,6 @@ It did so to shorten a failover, and none is possible with a node lost. Reads fr
 | **Allow twice the rate from before the loss, up to a backlog of 15 to 30 s** | Chosen. A new burst of writes is limited as before. It lasts while the returned node catches up, for 5 minutes at most. |
 
 The cost is that uncached reads on that replica wait for its backlog, and that a failover before the returned node has caught up can take up to 30 s. `FlowPolicyTest` has the cases. A run of the model with one frozen and one starved replica exceeded its time limit with both builds, and gave no result.
+
+On 16 shards with a lost zone, 15 shards recovered by themselves, and one built a backlog of 24 s. We first suspected its only replica. The logs showed the reverse: the starved machine had won the election,
+and the [handover](slow-primary.md) to its idle peer waited a minute for the third node to be a replica.

@@ -22,19 +22,11 @@ import org.jspecify.annotations.Nullable;
  * lost one.
  *
  * <p>Two followers can commit entries faster than the leader's disk stores them, and JRaft refuses
- * proposals once too many are in memory. So the writer delays them instead.
- *
- * <p>Small entries also wait while several batches are in flight. The thread that commits a batch
- * then sends them in one append, so a slow shard needs fewer wake-ups, packets and fsyncs for each.
- * See journal/decisions/starved-commits.md. Thread-safe.
+ * proposals once too many are in memory. So the writer delays them instead. Thread-safe.
  */
 final class TermWriter implements LogWriter {
   static final int MAX_OUTSTANDING_ENTRIES = 1024;
   static final long MAX_OUTSTANDING_BYTES = 16 << 20;
-  static final int MAX_BATCHES_IN_FLIGHT = 3;
-
-  /** A batch of this size gains nothing by waiting. */
-  static final int FULL_BATCH_BYTES = 64 << 10;
 
   private final long term;
   private final Consumer<Proposal> submitter;
@@ -45,10 +37,6 @@ final class TermWriter implements LogWriter {
   /** The submitted proposals that are not yet both applied and stored locally. */
   private final Queue<Proposal> outstanding = new ArrayDeque<>();
 
-  /** The last proposal of each batch that is not yet applied. */
-  private final Queue<Proposal> batchEnds = new ArrayDeque<>();
-
-  private long delayedBytes;
   private long outstandingBytes;
   private long nextSequence;
   private @Nullable String failure;
@@ -109,24 +97,13 @@ final class TermWriter implements LogWriter {
     while (!outstanding.isEmpty() && outstanding.element().getAppliedIndex() <= lastStoredIndex) {
       outstandingBytes -= outstanding.remove().getSizeBytes();
     }
-    while (!batchEnds.isEmpty() && batchEnds.element().getAppliedIndex() < Long.MAX_VALUE) {
-      batchEnds.remove();
-    }
-    if (batchEnds.size() >= MAX_BATCHES_IN_FLIGHT && delayedBytes < FULL_BATCH_BYTES) {
-      return;
-    }
-    Proposal proposal = null;
     while (!delayed.isEmpty()
         && outstanding.size() < MAX_OUTSTANDING_ENTRIES
         && outstandingBytes < MAX_OUTSTANDING_BYTES) {
-      proposal = delayed.remove();
-      delayedBytes -= proposal.getSizeBytes();
+      Proposal proposal = delayed.remove();
       outstanding.add(proposal);
       outstandingBytes += proposal.getSizeBytes();
       submitter.accept(proposal);
-    }
-    if (proposal != null) {
-      batchEnds.add(proposal);
     }
   }
 
@@ -156,7 +133,6 @@ final class TermWriter implements LogWriter {
     } else {
       EntryCodec.setSequence(payload, nextSequence++);
       delayed.add(proposal);
-      delayedBytes += payload.length;
       submitDelayed();
     }
     return proposal.getResult();

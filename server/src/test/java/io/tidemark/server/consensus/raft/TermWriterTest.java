@@ -29,22 +29,6 @@ class TermWriterTest {
   }
 
   @Test
-  void submitsSmallAppendsTogetherWhenABatchInFlightCommits() {
-    int limit = TermWriter.MAX_BATCHES_IN_FLIGHT;
-    for (int index = 0; index < limit + 5; index++) {
-      assertThat(writer.appendChunk(index == 0, new byte[1])).isNotDone();
-    }
-    assertThat(submitted).hasSize(limit);
-
-    submitted.get(0).complete(1, new ApplyResult(true, 0, new byte[0]));
-    assertThat(writer.appendChunk(false, new byte[1])).isNotDone();
-    assertThat(submitted).hasSize(limit + 5);
-
-    assertThat(writer.appendChunk(false, new byte[TermWriter.FULL_BATCH_BYTES])).isNotDone();
-    assertThat(submitted).hasSize(limit + 7);
-  }
-
-  @Test
   void failsAllLaterAppendsAfterOneFailure() {
     List<CompletableFuture<Void>> appends = appendThreeChunks();
     submitted.get(0).fail("Raft refused the entry");
