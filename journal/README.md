@@ -61,6 +61,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Where the time goes in the main job](decisions/main-job.md)
 - [One memory budget, without collections](decisions/memory-budget.md)
 - [The mixed benchmark](decisions/mixed-benchmark.md)
+- [Why mixed traffic collapses](decisions/mixed-traffic.md)
 - [Two MySQL series](decisions/mysql-versions.md)
 - [Replacing a machine without a membership change](decisions/node-replacement.md)
 - [Observers](decisions/observers.md)

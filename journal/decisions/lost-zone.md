@@ -65,7 +65,7 @@ A follower's log lag is not bounded, because that would let one slow link limit 
 
 `experiments/group-failover/run.sh`, one run on 4 busy cores. 15 groups had 10 real members, and 2,850 members of 285 groups only sent heartbeats. When the primary froze, the longest time without an event was 1,480 ms, of which the writer's pause is nearly all, and no owner changed.
 
-3,000 real members in one JVM did not work on those cores: each has a thread that wakes every 25 ms.
+3,000 real members in one JVM did not work on those cores: each has a thread that wakes every 25 ms. On 32 cores they had [the same result](mixed-traffic.md#other-cases).
 
 ## The applier on a starved host
 
