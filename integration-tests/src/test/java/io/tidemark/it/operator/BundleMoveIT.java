@@ -12,6 +12,7 @@ import io.tidemark.it.support.BundleCluster;
 import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.ChildProcesses;
+import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
@@ -86,6 +87,43 @@ class BundleMoveIT {
   }
 
   @Test
+  @Tag("long")
+  void movedMachinesRebuildALostDiskAndCanBeReplaced() throws Exception {
+    try (BundleCluster cluster = new BundleCluster(3)) {
+      cluster.startNodes(VOTER_IDS);
+      cluster.waitUntilHealthy();
+      try (JdbcClient writer = JdbcClient.connect(cluster.createAdminClient().getConfig());
+          TidemarkClient client = TidemarkClient.connect(cluster.createAdminClient().getConfig())) {
+        executeSql(
+            writer,
+            "CREATE DATABASE shop",
+            "CREATE TABLE shop.orders (id INT PRIMARY KEY)",
+            "INSERT INTO shop.orders VALUES (1)");
+        String spareId = addSpare(cluster, "127.0.0.5@b");
+        cluster.startNodes(spareId);
+        Path firstMachine = cluster.getMachine("s0-a");
+        Path secondMachine = cluster.getMachine("s0-b");
+        moveWithAnInterruption(cluster);
+        cluster.killMachine(firstMachine);
+        cluster.runCommand("nodes", "move", "s0-b").assertSuccess();
+        cluster.killMachine(secondMachine);
+
+        // Their bundles list them as an observer and as a spare.
+        restartWithEmptyDisk(cluster, "s0-a");
+        restartWithEmptyDisk(cluster, "s0-b");
+        cluster.killMachine(cluster.getMachine("s0-b"));
+        cluster.runCommand("replace-node", "--node-id=s0-b", "--host=127.0.0.6").assertSuccess();
+        DurableFiles.deleteRecursively(cluster.getNode("s0-b").dataDirectory());
+        cluster.startNodes("s0-b");
+        cluster.waitUntilHealthy();
+
+        executeSql(writer, "INSERT INTO shop.orders VALUES (2)");
+        assertThat(readOrderIds(client, 2)).containsExactly(1L, 2L);
+      }
+    }
+  }
+
+  @Test
   void haproxyVerifiesTheMachineOfAMovedVoter() throws Exception {
     try (TestCluster cluster = TestCluster.builder().clientTls().create()) {
       NodeSpec voter = cluster.getConfig().getNode("s0-a");
@@ -123,6 +161,13 @@ class BundleMoveIT {
         .contains("the move of s0-a to 127.0.0.4 is unfinished");
     cluster.startNodes("s0-a-m2");
     cluster.runCommand("nodes", "move", "s0-a", "--host=127.0.0.4").assertSuccess();
+  }
+
+  private static void restartWithEmptyDisk(BundleCluster cluster, String voterId) throws Exception {
+    cluster.killMachine(cluster.getMachine(voterId));
+    DurableFiles.deleteRecursively(cluster.getNode(voterId).dataDirectory());
+    cluster.startNodes(cluster.getNode(voterId).getMachineId());
+    cluster.waitUntilHealthy();
   }
 
   private static String addSpare(BundleCluster cluster, String host) throws Exception {
