@@ -30,6 +30,7 @@
     <formatter.version>1.28.0</formatter.version>
     <jspecify.version>1.0.1</jspecify.version>
     <kafka.version>4.4.0</kafka.version>
+    <micrometer.version>1.18.0</micrometer.version>
     <slf4j.version>2.0.20</slf4j.version>
     <excludedGroups>${excluded.long.tag},${excluded.procedures.tag},${excluded.tools.tag}</excludedGroups>
     <excluded.long.tag>long</excluded.long.tag>
@@ -160,7 +161,7 @@
       <dependency>
         <groupId>io.micrometer</groupId>
         <artifactId>micrometer-registry-prometheus</artifactId>
-        <version>1.18.0</version>
+        <version>${micrometer.version}</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>

@@ -260,3 +260,22 @@ class ClusterTest(unittest.TestCase):
         self.start_member(events)
         wait_until(lambda: 9 in get_ids(events))
         self.assertEqual(set(get_ids(events)), set(range(5, 10)))
+
+    def test_skip_passes_only_the_failing_event(self) -> None:
+        handled: list[Event] = []
+        failed_tokens: list[str] = []
+
+        def reject_row(events: list[Event]) -> None:
+            if 5 in get_ids(events):
+                failed_tokens.extend(event.token for event in events if event.key == {"id": 5})
+                raise RuntimeError("row 5")
+            handled.extend(events)
+
+        self.insert_rows(0, range(10))
+        member = self.client.join_group(self.group, [self.table], reject_row, start="earliest")
+        with self.assertLogs("tidemark", "ERROR"):
+            self.executor.submit(member.run)
+            wait_until(lambda: failed_tokens)
+            run_command("groups", "skip", self.group, "--token", failed_tokens[0])
+            wait_until(lambda: 9 in get_ids(handled))
+        self.assertEqual(set(get_ids(handled)), set(range(10)) - {5})

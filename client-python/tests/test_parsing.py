@@ -29,7 +29,7 @@ class ParsingTest(unittest.TestCase):
             content = b"\n".join([*lines, b"unterminated"])
             offsets = [0, *sorted(generator.choices(range(len(content)), k=8)), len(content)]
             chunks = [content[start:end] for start, end in zip(offsets, offsets[1:])]
-            self.assertEqual(list(split_lines(chunks)), lines, f"seed {seed}")
+            self.assertEqual(sum(split_lines(chunks), []), lines, f"seed {seed}")
 
     def test_shard_of_the_topology_includes_its_observers(self) -> None:
         cases: list[list[dict[str, str]]] = [[], [{"id": "s0-d", "http_url": URL + "1"}]]

@@ -1,6 +1,7 @@
 """The entry point of the package."""
 
 import os
+import threading
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from http import HTTPStatus
@@ -12,16 +13,15 @@ from ._config import load_config
 from ._errors import TidemarkError
 from ._group import GroupConsumer
 from ._model import (
-    BatchHandler, Event, JsonObject, KeyRead, NamedStart, ReadResult, Row, VisiblePosition,
-    WhereRead,
+    CURSOR_PREFIX, BatchHandler, DeadLetterHandler, Event, JsonObject, KeyRead, NamedStart,
+    ReadResult, Row, VisiblePosition, WhereRead,
 )
-from ._selection import Select, create_selection
+from ._selection import Select, Selection, create_selection
 from ._stream import check_start
 from ._subscription import MAX_BATCH_EVENTS, Subscription
 from ._topology import Topology
-from ._transport import Router, parse_response
+from ._transport import Router, logger, parse_response
 
-CURSOR_PREFIX = "c1"
 START_TIMEOUT_S = 5.0
 
 
@@ -34,9 +34,13 @@ class Client:
     def __init__(self, config_file: str | os.PathLike[str], *, timeout_s: float = 30.0) -> None:
         if not timeout_s > 0:
             raise ValueError(f"timeout_s must be positive, but is {timeout_s}")
+        topology = Topology(load_config(Path(config_file)))
+        topology.start_polling()
+        self._initialize(topology, timeout_s)
+
+    def _initialize(self, topology: Topology, timeout_s: float) -> None:
         self._timeout_s = timeout_s
-        self._topology = Topology(load_config(Path(config_file)))
-        self._topology.start_polling()
+        self._topology = topology
         self._routers = self._topology.routers
         self._consumers: WeakSet[Subscription | GroupConsumer] = WeakSet()
 
@@ -80,6 +84,8 @@ class Client:
         is_snapshot = set(starts.values()) == {"snapshot"}
         if (tables and is_snapshot) or (select is not None and not isinstance(start, Mapping)):
             check_start(routers[min(routers)], selection, starts)
+        elif not shards:
+            self._warn_of_unknown_tables(selection)
         subscription = Subscription(routers, selection, starts, keys_only)
         self._consumers.add(subscription)
         if not shards:
@@ -103,12 +109,16 @@ class Client:
         drain_timeout_s: float = 5.0,
         keys_only: bool = False,
         select: Select | None = None,
+        batch_size: int = MAX_BATCH_EVENTS,
+        dead_letter_handler: DeadLetterHandler | None = None,
     ) -> GroupConsumer:
         """Return a member whose `run` passes batches of one shard's events to `handler`."""
+        selection = create_selection(tables, select)
         consumer = GroupConsumer(
-            self._topology.cluster_router, self._routers, group, create_selection(tables, select),
-            handler, start, parallelism, max_attempts, drain_timeout_s, keys_only,
+            self._topology.cluster_router, self._routers, group, selection, handler, start,
+            parallelism, max_attempts, drain_timeout_s, keys_only, batch_size, dead_letter_handler,
         )
+        self._warn_of_unknown_tables(selection)
         self._consumers.add(consumer)
         return consumer
 
@@ -168,6 +178,22 @@ class Client:
             if not error.is_retryable:
                 raise
             return str(error)
+
+    def _warn_of_unknown_tables(self, selection: Selection) -> None:
+        """Log in the background if no shard has a table, which may be dropped or not exist yet."""
+
+        def check_tables() -> None:
+            try:
+                check_start(self._routers[0], selection, dict.fromkeys(shards, "snapshot"))
+            except TidemarkError as error:
+                if error.code == "UNKNOWN_TABLE":
+                    logger.warning("A consumer names an unknown table: %s", error)
+            except RuntimeError:  # The client was closed meanwhile.
+                pass
+
+        shards = list(self._routers)
+        if selection != Selection([]):
+            threading.Thread(target=check_tables, name="tidemark-check", daemon=True).start()
 
     def _wait_for_position(self, shard: int, body: JsonObject) -> VisiblePosition:
         response = self._post_json(shard, "/v1/wait", body)

@@ -8,9 +8,10 @@ from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 from ._errors import ShardFailedError, TidemarkError
-from ._model import BatchHandler, JsonObject, NamedStart
+from ._model import CURSOR_PREFIX, BatchHandler, DeadLetterHandler, JsonObject, NamedStart
 from ._selection import Selection
 from ._shard_worker import ShardWorker, WorkerContext
+from ._subscription import MAX_BATCH_EVENTS
 from ._transport import Router, logger
 
 HEARTBEAT_INTERVAL_S = 0.75
@@ -34,10 +35,16 @@ class GroupConsumer:
         max_attempts: int | None,
         drain_timeout_s: float,
         keys_only: bool = False,
+        batch_size: int = MAX_BATCH_EVENTS,
+        dead_letter_handler: DeadLetterHandler | None = None,
     ) -> None:
-        if inspect.iscoroutinefunction(handler) or inspect.isgeneratorfunction(handler):
-            raise TypeError(f"handler must not be a coroutine or generator function: {handler!r}")
-        for name, value in (("parallelism", parallelism), ("max_attempts", max_attempts)):
+        for each in (handler, dead_letter_handler):
+            if inspect.iscoroutinefunction(each) or inspect.isgeneratorfunction(each):
+                raise TypeError(f"handler must not be a coroutine or generator function: {each!r}")
+        if dead_letter_handler is not None and max_attempts is None:
+            raise ValueError("dead_letter_handler needs max_attempts")
+        limits = dict(parallelism=parallelism, max_attempts=max_attempts, batch_size=batch_size)
+        for name, value in limits.items():
             if value is not None and value < 1:
                 raise ValueError(f"{name} must be at least 1, but is {value}")
         self._cluster_router = cluster_router
@@ -47,12 +54,14 @@ class GroupConsumer:
         self._drain_timeout_s = drain_timeout_s
         executor = ThreadPoolExecutor(parallelism, "tidemark-handler")
         self._context = WorkerContext(
-            selection, handler, executor, max_attempts, self._record_failure, keys_only
+            selection, handler, executor, max_attempts, self._record_failure, keys_only,
+            batch_size, dead_letter_handler,
         )
         self._workers: dict[int, ShardWorker] = {}
         self._workers_awaiting_reset: dict[int, ShardWorker] = {}  # Ended, with a lost position.
         self._heartbeat_failures: dict[int, TidemarkError] = {}
         self._history_times_ms: dict[int, int] = {}  # Of the shards that were consumed.
+        self._shards_without_snapshot: set[int] = set()
         self._stop_requested = threading.Event()
         self._run_lock = threading.RLock()
         self._failure: BaseException | None = None
@@ -63,7 +72,7 @@ class GroupConsumer:
             try:
                 while not self._stop_requested.is_set():
                     next_heartbeat_time = self._renew_session()
-                    failures = self.get_shard_failures()
+                    failures = self._list_permanent_failures()
                     if failures.keys() >= set(self._routers):
                         raise failures[min(failures)]
                     self._stop_requested.wait(next_heartbeat_time - time.monotonic())
@@ -83,8 +92,20 @@ class GroupConsumer:
         if self._run_lock.acquire(timeout=self._drain_timeout_s + 2 * HEARTBEAT_TIMEOUT_S):
             self._run_lock.release()
 
+    def is_snapshot_complete(self) -> bool:
+        """Return whether the group has committed all rows of its snapshot or backfill."""
+        return self._shards_without_snapshot >= set(self._routers)
+
     def get_shard_failures(self) -> dict[int, TidemarkError]:
-        """Return the permanent error of each shard that this member cannot consume."""
+        """Return the error of each shard that has failed, or is stuck at a failing event."""
+        handler_failures = {
+            shard: failure
+            for shard, worker in self._workers.copy().items()
+            if (failure := worker.handler_failure)
+        }
+        return handler_failures | self._list_permanent_failures()
+
+    def _list_permanent_failures(self) -> dict[int, TidemarkError]:
         failures = dict(self._heartbeat_failures)
         for shard, worker in {**self._workers, **self._workers_awaiting_reset}.items():
             if failure := worker.failure:
@@ -120,6 +141,10 @@ class GroupConsumer:
         }
         for status in response["groups"]:
             shard = status["shard"]
+            if status["offset"] and not status["offset"].startswith(CURSOR_PREFIX):
+                self._shards_without_snapshot.add(shard)
+            else:
+                self._shards_without_snapshot.discard(shard)
             if self._needs_reset(status):
                 continue
             self._workers_awaiting_reset.pop(shard, None)

@@ -2,7 +2,10 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Any, Literal
+
+CURSOR_PREFIX = "c1"
 
 JsonObject = dict[str, Any]
 Row = dict[str, Any]
@@ -26,6 +29,7 @@ class Event:
 
 
 BatchHandler = Callable[[list[Event]], None]
+DeadLetterHandler = Callable[[Event, Exception], None]
 
 
 @dataclass(frozen=True)
@@ -67,17 +71,22 @@ def parse_event(line: JsonObject) -> Event:
     source = line["source"]
     table = source.get("table")
     return Event(
-        token=line["token"],
-        op=line["op"],
-        shard=source["shard"],
-        table=None if table is None else f"{_quote_name(source['db'])}.{_quote_name(table)}",
-        key=line.get("key"),
-        before=line.get("before"),
-        after=line.get("after"),
-        ddl=line.get("ddl"),
-        source=source,
-        transaction=line.get("transaction"),
+        line["token"],
+        line["op"],
+        source["shard"],
+        None if table is None else _format_table(source["db"], table),
+        line.get("key"),
+        line.get("before"),
+        line.get("after"),
+        line.get("ddl"),
+        source,
+        line.get("transaction"),
     )
+
+
+@lru_cache(maxsize=4096)
+def _format_table(database: str, table: str) -> str:
+    return f"{_quote_name(database)}.{_quote_name(table)}"
 
 
 def _quote_name(name: str) -> str:

@@ -1,5 +1,6 @@
 """Consumes one shard for a member of a consumer group."""
 
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -8,9 +9,9 @@ from dataclasses import dataclass
 from typing import get_args
 
 from ._errors import SHARD_ERROR_CODES, ShardFailedError, TidemarkError
-from ._model import BatchHandler, Event, JsonObject, NamedStart
+from ._model import BatchHandler, DeadLetterHandler, Event, JsonObject, NamedStart
 from ._selection import Selection
-from ._subscription import Subscription
+from ._subscription import MAX_BATCH_EVENTS, Subscription
 from ._transport import Router, generate_retry_delays, logger
 
 COMMIT_INTERVAL_S = 0.75
@@ -18,6 +19,13 @@ COMMIT_TIMEOUT_S = 6.0
 FAILED_SHARD_RETRY_DELAY_S = 5.0
 MAX_OFFSET_LENGTH = 20_000
 POLL_INTERVAL_S = 0.1
+# A batch is committed only as a whole, so its size follows the handler's speed.
+FIRST_BATCH_SIZE = 10
+TARGET_BATCH_DURATION_S = 1.0
+# After this many attempts at one event, the shard counts as failed.
+REPORTED_FAILURE_COUNT = 5
+# The characters of a token without its snapshot cursor.
+TOKEN_LENGTH = 54
 
 
 @dataclass(frozen=True)
@@ -30,6 +38,8 @@ class WorkerContext:
     max_attempts: int | None
     fail_consumer: Callable[[BaseException], None]
     keys_only: bool = False
+    batch_size: int = MAX_BATCH_EVENTS
+    dead_letter_handler: DeadLetterHandler | None = None
 
 
 class ShardWorker(threading.Thread):
@@ -38,6 +48,7 @@ class ShardWorker(threading.Thread):
     def __init__(self, context: WorkerContext, router: Router, status: JsonObject) -> None:
         super().__init__(name=f"tidemark-group-{status['shard']}", daemon=True)
         self.failure: TidemarkError | None = None
+        self.handler_failure: TidemarkError | None = None  # While one event keeps failing.
         self.reset_time_ms: int | None = status.get("reset_time_ms")  # At the worker's start.
         self._context = context
         self._router = router
@@ -45,6 +56,9 @@ class ShardWorker(threading.Thread):
         self._ownership = {name: status[name] for name in ("group", "shard", "epoch")}
         self._ownership["member"] = status["owner"]
         self._offset: str = status["offset"]
+        self._skipped_tokens = set(status.get("control", {}).get("skipped_tokens", ()))
+        self._batch_size = min(FIRST_BATCH_SIZE, context.batch_size)
+        self._smaller_batch_duration_s = math.inf
         self._committed_offset = self._offset
         self._next_commit_time = self._lease_expiry_time = time.monotonic()
         self._release_requested = threading.Event()
@@ -107,10 +121,15 @@ class ShardWorker(threading.Thread):
                 # The first heartbeat replaces `earliest`, which moves with the log's retention.
                 self._advance_offset(subscription.get_resume_positions()[self._shard])
                 try:
-                    events = subscription.poll_events(POLL_INTERVAL_S)
+                    events = subscription.poll_events(POLL_INTERVAL_S, self._batch_size)
                 except TidemarkError:
                     self._commit_offset()
                     raise
+                if self._skipped_tokens:
+                    events = [
+                        event for event in events
+                        if event.token[:TOKEN_LENGTH] not in self._skipped_tokens
+                    ]
                 if events and not self._handle_batch(events):
                     return
                 self._advance_offset(subscription.get_resume_positions()[self._shard])
@@ -119,10 +138,14 @@ class ShardWorker(threading.Thread):
         """Return True once all `events` are handled, or False if the shard is released first."""
         retry_delays = generate_retry_delays(10.0)
         failure_count = 0
+        dead_letter_cause = None
         while not self._release_requested.is_set():
-            result = self._context.handler_executor.submit(self._call_handler, events)
+            result = self._context.handler_executor.submit(
+                self._call_handler, events, dead_letter_cause
+            )
             try:
                 if result.result():
+                    self.handler_failure = None
                     return True
                 self._release_requested.wait(POLL_INTERVAL_S)
                 continue
@@ -132,7 +155,13 @@ class ShardWorker(threading.Thread):
                     len(events), self._shard, events[0].token,
                 )
                 failure_count += 1
+                if failure_count >= REPORTED_FAILURE_COUNT:
+                    message = f"the handler keeps failing for event {events[0].token}: {error!r}"
+                    self.handler_failure = ShardFailedError(self._shard, "INTERNAL", message)
                 if len(events) == 1 and failure_count == self._context.max_attempts:
+                    if self._context.dead_letter_handler is not None:
+                        dead_letter_cause = error
+                        continue
                     self._context.fail_consumer(error)
                     self.request_release()
             if len(events) > 1:
@@ -148,12 +177,25 @@ class ShardWorker(threading.Thread):
             self._advance_offset(event.token)
         return True
 
-    def _call_handler(self, events: list[Event]) -> bool:
+    def _call_handler(self, events: list[Event], dead_letter_cause: Exception | None) -> bool:
         # The lease is checked on the handler's thread, because it can expire in the queue.
         if self._release_requested.is_set() or time.monotonic() >= self._lease_expiry_time:
             return False
+        if dead_letter_cause is not None and self._context.dead_letter_handler is not None:
+            self._context.dead_letter_handler(events[0], dead_letter_cause)
+            return True
+        start_time = time.monotonic()
         self._context.handler(list(events))
+        self._adapt_batch_size(len(events), time.monotonic() - start_time)
         return True
+
+    def _adapt_batch_size(self, event_count: int, duration_s: float) -> None:
+        """Double the size after a full batch that was fast, or whose time was mostly fixed."""
+        if event_count == self._batch_size:
+            limit_s = max(TARGET_BATCH_DURATION_S / 2, 1.5 * self._smaller_batch_duration_s)
+            if duration_s < limit_s:
+                self._batch_size = min(2 * self._batch_size, self._context.batch_size)
+                self._smaller_batch_duration_s = duration_s
 
     def _advance_offset(self, offset: str) -> None:
         if offset != self._offset:

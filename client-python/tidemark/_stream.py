@@ -24,8 +24,8 @@ class StreamLine(NamedTuple):
     byte_count: int
 
 
-def split_lines(chunks: Iterable[bytes]) -> Iterator[bytearray]:
-    """Yield the lines of `chunks`, and drop an unterminated last line.
+def split_lines(chunks: Iterable[bytes]) -> Iterator[list[bytearray]]:
+    """Yield the lines that each chunk completes, and drop an unterminated last line.
 
     httpx's `iter_lines` would yield that line, and newer versions also split at U+2028 in a row.
     """
@@ -34,17 +34,18 @@ def split_lines(chunks: Iterable[bytes]) -> Iterator[bytearray]:
         buffer += chunk
         if b"\n" in chunk:
             *lines, buffer = buffer.split(b"\n")
-            yield from lines
+            yield lines
 
 
-def stream_lines(node: httpx.Client, query: JsonObject) -> Generator[StreamLine, None, None]:
-    """Yield the lines of one response, which always ends with an exception."""
+def stream_lines(node: httpx.Client, query: JsonObject) -> Generator[list[StreamLine], None, None]:
+    """Yield the lines of one response as they arrive. It always ends with an exception."""
     parameters = {**query, "int64": "number"}
     with node.stream("GET", "/v1/events", params=parameters, timeout=STREAM_TIMEOUT) as response:
         if not response.is_success:
             parse_response(response.read())
         else:
-            yield from map(_parse_line, split_lines(response.iter_bytes()))
+            for contents in split_lines(response.iter_bytes()):
+                yield from _parse_lines(contents)
     message = f"{node.base_url}: the event stream ended with status {response.status_code}"
     raise TidemarkError("UNAVAILABLE", message, True)
 
@@ -66,8 +67,18 @@ def check_start(router: Router, selection: Selection, starts: Mapping[int, str])
             raise
 
 
-def _parse_line(content: bytearray) -> StreamLine:
-    line = parse_response(content)
+def _parse_lines(contents: list[bytearray]) -> Iterator[list[StreamLine]]:
+    """Yield the lines before any error object, and then raise that error."""
+    # The decoder shares the strings of the field names within one call.
+    objects = parse_response(b'{"lines":[' + b",".join(contents) + b"]}")["lines"]
+    count = next((index for index, line in enumerate(objects) if "error" in line), len(objects))
+    if count:
+        yield list(map(_convert_line, objects[:count], contents))
+    if count < len(objects):
+        parse_response(contents[count])
+
+
+def _convert_line(line: JsonObject, content: bytearray) -> StreamLine:
     event = None if line["op"] == "heartbeat" else parse_event(line)
     cursor = line.get("cursor")
     return StreamLine(event, cursor or line["token"], cursor is not None, len(content))

@@ -172,10 +172,10 @@ class Subscription:
         retry_delays = None
         while not self._closed.is_set():
             try:
-                with router.use_node() as node, closing(stream_lines(node, query)) as lines:
-                    for line in lines:
-                        self._append_line(buffer, line)
-                        query["from"] = line.position
+                with router.use_node() as node, closing(stream_lines(node, query)) as batches:
+                    for lines in batches:
+                        self._append_lines(buffer, lines)
+                        query["from"] = lines[-1].position
                         retry_delays = None
                         if self._closed.is_set() or router.select_node() is not node:
                             break
@@ -186,11 +186,11 @@ class Subscription:
                 retry_delays = retry_delays or generate_retry_delays(1.0)
                 self._closed.wait(next(retry_delays))
 
-    def _append_line(self, buffer: _ShardBuffer, line: StreamLine) -> None:
+    def _append_lines(self, buffer: _ShardBuffer, lines: list[StreamLine]) -> None:
         with self._readable:
             while buffer.byte_count >= MAX_SHARD_BUFFER_BYTES and not self._closed.is_set():
                 self._writable[buffer.shard].wait()
-            buffer.lines.append(line)
-            buffer.byte_count += line.byte_count
+            buffer.lines.extend(lines)
+            buffer.byte_count += sum(line.byte_count for line in lines)
             buffer.has_started = True
             self._readable.notify_all()

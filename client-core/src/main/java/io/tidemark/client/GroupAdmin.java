@@ -12,6 +12,7 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -146,6 +148,74 @@ public final class GroupAdmin {
   /** Deletes a group that has no members. */
   public CompletableFuture<Report> deleteGroup(String group) {
     return sendRequests(null, shard -> GroupRequest.delete(shard, group));
+  }
+
+  /**
+   * Takes all shards from the group's members, who stay in the group. The result completes once no
+   * member can start a handler on a shard that has answered, which takes 3 s.
+   */
+  public CompletableFuture<Report> pauseGroup(String group) {
+    return sendRequests(null, shard -> GroupRequest.pause(shard, group))
+        .thenCompose(
+            report ->
+                new CompletableFuture<Report>()
+                    .completeOnTimeout(
+                        report, GroupRequest.SESSION_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+  }
+
+  /** Lets the members of a paused group continue from its offsets. */
+  public CompletableFuture<Report> resumeGroup(String group) {
+    return sendRequests(null, shard -> GroupRequest.resume(shard, group));
+  }
+
+  /** Makes the group pass the change with {@code token}, and no other, without handling it. */
+  public CompletableFuture<Report> skipEvent(String group, Token token) {
+    return sendRequests(token.shard(), shard -> GroupRequest.skip(group, token));
+  }
+
+  /**
+   * Merges a snapshot of {@code table} into the group's stream, and keeps its offsets. The table
+   * must be one of the group's, and have a primary key.
+   */
+  public CompletableFuture<Report> backfillTable(String group, TableName table) {
+    return client
+        .discoverShards()
+        .thenCompose(shardCount -> checkPrimaryKeys(table, shardCount))
+        .thenCompose(
+            unused -> sendRequests(null, shard -> GroupRequest.backfill(shard, group, table)));
+  }
+
+  /** Fails unless some shard has {@code table}, and it has a primary key wherever it exists. */
+  private CompletableFuture<Void> checkPrimaryKeys(TableName table, int shardCount) {
+    List<CompletableFuture<TableSchema>> schemas =
+        IntStream.range(0, shardCount)
+            .mapToObj(shard -> client.describeTable(shard, table))
+            .toList();
+    return CompletableFuture.allOf(schemas.toArray(CompletableFuture[]::new))
+        .handle(
+            (unused, failure) -> {
+              var existing = schemas.stream().filter(schema -> !isUnknownTable(schema)).toList();
+              for (CompletableFuture<TableSchema> schema :
+                  existing.isEmpty() ? schemas : existing) {
+                if (!schema.join().hasPrimaryKey()) {
+                  throw TidemarkException.of(
+                      ErrorCode.INVALID_REQUEST,
+                      "table %s has no primary key, so a backfill would duplicate its rows"
+                          .formatted(table));
+                }
+              }
+              return null;
+            });
+  }
+
+  private static boolean isUnknownTable(CompletableFuture<TableSchema> schema) {
+    return schema
+        .handle(
+            (unused, failure) ->
+                failure != null
+                    && TidemarkException.unwrapFailure(failure) instanceof TidemarkException error
+                    && error.getCode() == ErrorCode.UNKNOWN_TABLE)
+        .join();
   }
 
   /** Sends one request per shard concurrently. */

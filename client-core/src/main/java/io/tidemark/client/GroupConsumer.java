@@ -110,6 +110,10 @@ public final class GroupConsumer implements AutoCloseable {
         () -> watchdog.logStuckCalls(System.nanoTime()), 0, WATCHDOG_INTERVAL_MS, MILLISECONDS);
   }
 
+  String getGroup() {
+    return options.group();
+  }
+
   /** Returns the random id under which this member appears as a shard's owner. */
   public String getMemberId() {
     return memberId;
@@ -121,6 +125,14 @@ public final class GroupConsumer implements AutoCloseable {
         .filter(ShardMembership::isConsuming)
         .map(ShardMembership::getShard)
         .toList();
+  }
+
+  /**
+   * Returns whether the group, in any of its members, has handled and committed all rows of its
+   * snapshot or backfill on all shards. It is as of the last heartbeat, and false before the first.
+   */
+  public boolean isSnapshotComplete() {
+    return memberships.stream().allMatch(ShardMembership::isSnapshotComplete);
   }
 
   /**

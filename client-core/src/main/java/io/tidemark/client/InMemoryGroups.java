@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupControl;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.Selection;
@@ -8,6 +9,8 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.snapshot.ScanState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +27,7 @@ final class InMemoryGroups {
     @Nullable String offset;
     @Nullable List<String> tables;
     @Nullable Selection select;
+    GroupControl control = GroupControl.NONE;
     long epoch;
   }
 
@@ -55,6 +59,10 @@ final class InMemoryGroups {
     group.offset = resolveResetOffset(request, former.offset);
     group.tables = request.tables();
     group.select = request.select();
+    group.control =
+        request.offset() == null && request.timeMs() == null
+            ? former.control
+            : former.control.withoutSkippedTokens();
     if (request.action() == GroupRequest.Action.RESET) {
       groups.put(name, group);
     }
@@ -67,7 +75,7 @@ final class InMemoryGroups {
     switch (request.action()) {
       case HEARTBEAT -> {
         declareTables(name, group, request);
-        if (group.owner == null) {
+        if (group.owner == null && !group.control.paused()) {
           group.owner = request.member();
           group.epoch++;
         }
@@ -83,8 +91,23 @@ final class InMemoryGroups {
       case LEAVE -> group.owner = isOwner ? null : group.owner;
 
       case DELETE -> groups.remove(name);
+      case PAUSE, RESUME, SKIP, BACKFILL -> updateGroup(group, request);
       case LIST, RESET, PREVIEW_RESET -> {}
     }
+  }
+
+  private static void updateGroup(Group group, GroupRequest request) {
+    StartPosition offset = group.offset == null ? null : StartPosition.parse(group.offset);
+    Token token = offset == null ? null : offset.getLogToken();
+    group.control = group.control.applyRequest(request, token);
+    if (request.action() == GroupRequest.Action.BACKFILL) {
+      if (offset == null || token == null) {
+        throw TidemarkException.of(ErrorCode.INVALID_REQUEST, "the group has no offset");
+      }
+      TableName table = TableName.parse(Objects.requireNonNull(request.tables()).get(0));
+      group.offset = ScanState.addBackfill(offset, table).toString();
+    }
+    group.owner = null;
   }
 
   private static void declareTables(String name, Group group, GroupRequest request) {
@@ -135,6 +158,8 @@ final class InMemoryGroups {
         null,
         null,
         null,
-        group.select);
+        group.select,
+        group.control.equals(GroupControl.NONE) ? null : group.control,
+        GroupStatus.Snapshot.fromOffset(group.offset));
   }
 }

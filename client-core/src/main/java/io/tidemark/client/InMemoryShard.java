@@ -19,6 +19,7 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.row.ValueReader;
+import io.tidemark.protocol.snapshot.ScanState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -157,7 +158,13 @@ final class InMemoryShard {
     Token token = start.getLogToken();
     if (token != null) {
       Stream<Row> snapshotRows =
-          start instanceof StartPosition.AfterCursor ? rows.values().stream() : Stream.empty();
+          start instanceof StartPosition.AfterCursor resume
+              ? rows.values().stream()
+                  .filter(
+                      row ->
+                          !ScanState.fromCursor(resume.cursor())
+                              .isComplete(row.getSchema().getTable()))
+              : Stream.empty();
       return Stream.concat(
               log.stream().filter(event -> event.token().isAfter(token)),
               snapshotRows.map(this::createSnapshotEvent))

@@ -27,6 +27,7 @@ import io.tidemark.protocol.wire.MultiReadCodec;
 import io.tidemark.protocol.wire.ReadRequest;
 import io.tidemark.protocol.wire.ReadRequestCodec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,23 @@ final class NetworkClient extends TidemarkClient {
   @Override
   public ClientTopology getTopology() {
     return routes.getTopology();
+  }
+
+  @Override
+  public ClientState getState() {
+    List<Integer> unavailableShards = new ArrayList<>();
+    long finishedCount = 0;
+    long startedCount = 0;
+    for (int shard = 0; shard < getShardCount(); shard++) {
+      ShardRoutes.Route route = routes.getRoute(shard);
+      finishedCount += route.pendingRequests().getFinishedCount();
+      startedCount += route.pendingRequests().getStartedCount();
+      if (route.router().isUnavailable()) {
+        unavailableShards.add(shard);
+      }
+    }
+    return new ClientState(
+        closed.get(), List.copyOf(unavailableShards), startedCount, startedCount - finishedCount);
   }
 
   @Override

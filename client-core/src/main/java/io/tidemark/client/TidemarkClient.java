@@ -107,6 +107,11 @@ public abstract sealed class TidemarkClient implements AutoCloseable
     return ClientTopology.EMPTY;
   }
 
+  /** Returns the state for a health check, without blocking. */
+  public ClientState getState() {
+    return new ClientState(false, List.of(), 0, 0);
+  }
+
   /** Returns the bytes that this client has exchanged with nodes and gateways. */
   public ClientTraffic getTraffic() {
     return new ClientTraffic(0, 0);

@@ -201,6 +201,8 @@ class ShardMembershipTest {
         resetTimeMs,
         null,
         null,
+        null,
+        null,
         null);
   }
 }

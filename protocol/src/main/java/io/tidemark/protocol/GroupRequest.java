@@ -50,7 +50,11 @@ public record GroupRequest(
     RESET,
     /** Answers as {@link #RESET} would, and changes nothing. */
     PREVIEW_RESET,
-    DELETE
+    DELETE,
+    PAUSE,
+    RESUME,
+    SKIP,
+    BACKFILL
   }
 
   /** Creates a request without a selection. */
@@ -114,6 +118,28 @@ public record GroupRequest(
   /** Removes the offset of a group that has no members. */
   public static GroupRequest delete(int shard, String group) {
     return new GroupRequest(Action.DELETE, shard, group, null, 0, null, null, null);
+  }
+
+  /** Fences the owner, and assigns the shard to no member until {@link #resume}. */
+  public static GroupRequest pause(int shard, String group) {
+    return new GroupRequest(Action.PAUSE, shard, group, null, 0, null, null, null);
+  }
+
+  /** Ends a pause. */
+  public static GroupRequest resume(int shard, String group) {
+    return new GroupRequest(Action.RESUME, shard, group, null, 0, null, null, null);
+  }
+
+  /** Makes the members pass the event of {@code token} without handling it. */
+  public static GroupRequest skip(String group, Token token) {
+    String text = token.withCursor(null).toString();
+    return new GroupRequest(Action.SKIP, token.shard(), group, null, 0, text, null, null);
+  }
+
+  /** Merges a snapshot of {@code table}, which must have a primary key, into the group's stream. */
+  public static GroupRequest backfill(int shard, String group, TableName table) {
+    return new GroupRequest(Action.BACKFILL, shard, group, null, 0, null, null, null)
+        .withTables(List.of(table));
   }
 
   /** Returns this reset as one that changes nothing. */

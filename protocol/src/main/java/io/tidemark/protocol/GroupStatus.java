@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.protocol.snapshot.ScanState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param offset the text of the {@link StartPosition} for the next owner; null before any commit
  * @param releaseRequested whether the owner should finish its events and release the shard
  * @param memberCount the members with a live session
- * @param lagTransactions committed transactions after the offset; null without a log position
+ * @param lagTransactions committed transactions after the offset, plus the remaining rows of a
+ *     snapshot; null without a log position
  * @param lagMs in a list, the age of the oldest such transaction; null if it is not retained
  * @param tables the tables that members must name, empty for all; null until a member declares them
  * @param creationTimeMs when the group was created on this shard; 0 if that is not recorded, and
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param leaderTimeMs the clock of the shard's leader at this answer; null if it is not reported
  * @param formerOffset in the response to a reset, the offset that it replaces; otherwise null
  * @param select the rows and columns of {@code tables} that members must stream, or null for all
+ * @param control null unless the group is paused or skips events
+ * @param snapshot null unless the offset is inside a snapshot or a backfill
  */
 public record GroupStatus(
     String group,
@@ -39,7 +43,9 @@ public record GroupStatus(
     @Nullable Long resetTimeMs,
     @Nullable Long leaderTimeMs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String formerOffset,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection select) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection select,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupControl control,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Snapshot snapshot) {
   /** Returns this status as the response to a reset that replaces {@code replacedOffset}. */
   public GroupStatus withFormerOffset(@Nullable String replacedOffset) {
     return new GroupStatus(
@@ -58,7 +64,35 @@ public record GroupStatus(
         resetTimeMs,
         leaderTimeMs,
         replacedOffset,
-        select);
+        select,
+        control,
+        snapshot);
+  }
+
+  /**
+   * The progress of a snapshot at the group's offset. Immutable.
+   *
+   * @param estimatedRowCount MySQL's estimate of the total, or 0 before the scan has made one
+   */
+  public record Snapshot(long rowCount, long estimatedRowCount) {
+    /** Returns the progress at {@code offset}, or null if no snapshot is unfinished there. */
+    public static @Nullable Snapshot fromOffset(@Nullable String offset) {
+      if (offset == null
+          || !(StartPosition.parse(offset) instanceof StartPosition.AfterCursor resume)) {
+        return null;
+      }
+      try {
+        ScanState state = ScanState.fromCursor(resume.cursor());
+        return new Snapshot(state.rowCount(), state.estimatedRowCount());
+      } catch (TidemarkException malformed) {
+        return new Snapshot(0, 0); // One member's offset must not fail the list of all groups.
+      }
+    }
+
+    /** Returns {@code logLag} plus the remaining rows, of which there is at least one. */
+    public long addToLag(long logLag) {
+      return logLag + Math.max(1, estimatedRowCount - rowCount);
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import io.tidemark.client.GroupAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.Selection;
+import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
@@ -27,12 +28,15 @@ import picocli.CommandLine.Parameters;
 /** The {@code groups} commands. Stateless. */
 @Command(
     name = "groups",
-    description =
-        "List consumer groups with their lag, set their offsets or tables, or delete them.",
+    description = "List consumer groups with their lag, and change, pause or delete them.",
     subcommands = {
       GroupsCommand.ListCommand.class,
       GroupsCommand.ResetCommand.class,
       GroupsCommand.SetTablesCommand.class,
+      GroupsCommand.BackfillCommand.class,
+      GroupsCommand.PauseCommand.class,
+      GroupsCommand.ResumeCommand.class,
+      GroupsCommand.SkipCommand.class,
       GroupsCommand.DeleteCommand.class
     })
 public final class GroupsCommand {
@@ -50,7 +54,14 @@ public final class GroupsCommand {
     String formatGroups(List<GroupStatus> groups) {
       var table =
           new TextTable(
-              "GROUP", "SHARD", "MEMBERS", "LAG_TRANSACTIONS", "LAG_MS", "OWNER", "OFFSET");
+              "GROUP",
+              "SHARD",
+              "MEMBERS",
+              "LAG_TRANSACTIONS",
+              "LAG_MS",
+              "OWNER",
+              "OFFSET",
+              "STATE");
       for (GroupStatus status :
           groups.stream().sorted(Comparator.comparing(GroupStatus::group)).toList()) {
         table.addRow(
@@ -60,9 +71,18 @@ public final class GroupsCommand {
             status.lagTransactions(),
             status.lagMs(),
             status.owner(),
-            status.offset());
+            status.offset(),
+            describeState(status));
       }
       return table.toString();
+    }
+
+    private static String describeState(GroupStatus status) {
+      GroupStatus.Snapshot snapshot = status.snapshot();
+      if (status.control() != null && status.control().paused()) {
+        return "paused";
+      }
+      return snapshot == null ? "streaming" : "snapshot (" + snapshot.rowCount() + " rows)";
     }
 
     @Override
@@ -177,11 +197,62 @@ public final class GroupsCommand {
     }
   }
 
-  @Command(name = "delete", description = "Delete the offsets of a group without members.")
-  static final class DeleteCommand extends GroupSubcommand {
+  /** A command on a group that exists. */
+  abstract static class ExistingGroupCommand extends GroupSubcommand {
     @Parameters(paramLabel = "GROUP", description = "The group.")
-    private String group;
+    String group;
+  }
 
+  @Command(
+      name = "backfill",
+      description = "Send a group all rows of one of its tables, and keep its offsets.")
+  static final class BackfillCommand extends ExistingGroupCommand {
+    @Option(
+        names = "--table",
+        required = true,
+        paramLabel = "DB.TABLE",
+        description = "The table, which needs a primary key.")
+    private TableName table;
+
+    @Override
+    CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
+      return admin.backfillTable(group, table);
+    }
+  }
+
+  @Command(name = "pause", description = "Stop a group's members from handling events.")
+  static final class PauseCommand extends ExistingGroupCommand {
+    @Override
+    CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
+      return admin.pauseGroup(group);
+    }
+  }
+
+  @Command(name = "resume", description = "Let a paused group continue from its offsets.")
+  static final class ResumeCommand extends ExistingGroupCommand {
+    @Override
+    CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
+      return admin.resumeGroup(group);
+    }
+  }
+
+  @Command(name = "skip", description = "Make a group pass one event without handling it.")
+  static final class SkipCommand extends ExistingGroupCommand {
+    @Option(
+        names = "--token",
+        required = true,
+        paramLabel = "TOKEN",
+        description = "The event's token, which a failing member logs.")
+    private String token;
+
+    @Override
+    CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
+      return admin.skipEvent(group, Token.parse(token));
+    }
+  }
+
+  @Command(name = "delete", description = "Delete the offsets of a group without members.")
+  static final class DeleteCommand extends ExistingGroupCommand {
     @Override
     CompletableFuture<GroupAdmin.Report> sendRequest(GroupAdmin admin) {
       return admin.deleteGroup(group);

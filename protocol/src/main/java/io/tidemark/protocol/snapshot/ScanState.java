@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.SnapshotProgress;
+import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
@@ -14,6 +15,7 @@ import io.tidemark.protocol.row.ValueReader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -51,6 +53,7 @@ public record ScanState(
   private static final int MASK_BIT_COUNT = 61; // A prime, so that all bits of a hash count.
   private static final long UNKNOWN_SELECTION = 0;
   private static final TableName BEFORE_ALL_TABLES = new TableName("", "");
+  private static final TableName AFTER_ALL_TABLES = new TableName("\uffff", "");
 
   public static ScanState createInitial(long startPosition) {
     return new ScanState(
@@ -63,6 +66,23 @@ public record ScanState(
         BEFORE_ALL_TABLES,
         List.of(),
         null);
+  }
+
+  /**
+   * Returns the position that continues {@code start}, a token or a cursor, and also scans {@code
+   * table}.
+   */
+  public static StartPosition addBackfill(StartPosition start, TableName table) {
+    Token token = Objects.requireNonNull(start.getLogToken());
+    long position = token.position();
+    ScanState state =
+        start instanceof StartPosition.AfterCursor resume
+            ? fromCursor(resume.cursor())
+            : new ScanState(
+                UNKNOWN_SELECTION, position, 0, position, 0, 0, AFTER_ALL_TABLES, List.of(), null);
+    return state.isUnstarted(table)
+        ? start
+        : StartPosition.after(state.addRescanTables(List.of(table)).toProgress(token).cursor());
   }
 
   public boolean isInitial() {

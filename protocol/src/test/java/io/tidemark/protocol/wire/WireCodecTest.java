@@ -133,6 +133,8 @@ class WireCodecTest {
             6L,
             7L,
             null,
+            null,
+            null,
             null);
     values.add(new Message.GroupResult(id, List.of(status)));
     values.add(new Message.Schema(SCHEMA));

@@ -20,6 +20,7 @@ final class DiskTaskQueue implements AutoCloseable {
   private final FairLimit taskLimit = new FairLimit(MAX_TASK_COUNT);
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("group-disk", true));
+  private CompletableFuture<?> periodicRun = CompletableFuture.completedFuture(null);
 
   /** Queues {@code task}, or throws a retryable error. */
   <T> CompletableFuture<T> submitTask(Principal principal, Supplier<T> task) {
@@ -33,6 +34,13 @@ final class DiskTaskQueue implements AutoCloseable {
           .whenComplete((result, failure) -> taskLimit.release(principal, 1));
     } catch (RejectedExecutionException e) {
       throw TidemarkException.of(ErrorCode.UNAVAILABLE, "the node is stopping", e);
+    }
+  }
+
+  /** Queues {@code task}, unless its previous run has not ended. Called by one thread. */
+  void submitPeriodicTask(Runnable task) {
+    if (periodicRun.isDone() && !executor.isShutdown()) {
+      periodicRun = CompletableFuture.runAsync(task, executor);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.server.group;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.protocol.GroupControl;
 import io.tidemark.protocol.Selection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeMs the time of a reset, and the creation time of a group that this command creates
  * @param creationPosition the primary's visible position, for a group that this command creates
  * @param select accompanies {@code tables}; it needs {@code LOG_FORMAT_3}
+ * @param control the new state, in an update
  */
 record GroupCommand(
     CommandType type,
@@ -24,7 +26,8 @@ record GroupCommand(
     @Nullable List<String> tables,
     long timeMs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long creationPosition,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection select) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection select,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupControl control) {
 
   enum CommandType {
     ASSIGN,
@@ -33,6 +36,8 @@ record GroupCommand(
     COMMIT,
     RELEASE,
     RESET,
-    DELETE
+    DELETE,
+    /** Fences the owner, and stores the control and any offset. It needs {@code LOG_FORMAT_3}. */
+    UPDATE
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.server.group;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupControl;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
@@ -55,7 +56,8 @@ final class GroupCoordinator {
     }
     GroupSessions sessions = getSessions(group);
     sessions.renewSession(member, clockMs.getAsLong());
-    if (sessions.shouldAssign(member, current.owner(), clockMs.getAsLong())) {
+    if (!current.resolveControl().paused()
+        && sessions.shouldAssign(member, current.owner(), clockMs.getAsLong())) {
       OwnerLease lease = getLease(group);
       lease.revokeOwner(current);
       if (lease.isAvailableTo(member, clockMs.getAsLong())) {
@@ -128,6 +130,34 @@ final class GroupCoordinator {
         CommandType.RESET, store.getGroup(group), keyName, null, offset, definition);
   }
 
+  /**
+   * Fences the owner and stores {@code control} and any {@code offset}, if still at {@code former}.
+   */
+  CompletableFuture<?> updateGroup(
+      GroupRecord former, @Nullable String offset, GroupControl control) {
+    var command =
+        new GroupCommand(
+            CommandType.UPDATE,
+            former.group(),
+            null,
+            null,
+            former.epoch(),
+            offset,
+            null,
+            0,
+            null,
+            null,
+            control);
+    return log.apply(command)
+        .thenAccept(
+            isApplied -> {
+              if (!isApplied) {
+                throw TidemarkException.of(
+                    ErrorCode.UNAVAILABLE, "group '" + former.group() + "' has changed meanwhile");
+              }
+            });
+  }
+
   /** A live member would recreate the group at its initial position and so skip events. */
   synchronized CompletableFuture<?> deleteGroup(String group) {
     GroupRecord current = store.getGroup(group);
@@ -198,7 +228,8 @@ final class GroupCoordinator {
             declared == null ? null : declared.tables(),
             timeMs,
             position,
-            declared == null ? null : declared.select()));
+            declared == null ? null : declared.select(),
+            null));
   }
 
   private GroupSessions getSessions(String group) {

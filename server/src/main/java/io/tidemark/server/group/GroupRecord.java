@@ -1,6 +1,7 @@
 package io.tidemark.server.group;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.protocol.GroupControl;
 import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TableSets;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param creationPosition the primary's visible position at the creation; null if not recorded
  * @param resetTimeMs when the offset was last reset; null if no reset is recorded
  * @param select the rows and columns of {@code tables}, or null for all of them
+ * @param control null for {@link GroupControl#NONE}
  */
 record GroupRecord(
     String group,
@@ -30,7 +32,12 @@ record GroupRecord(
     long creationTimeMs,
     @Nullable Long creationPosition,
     @Nullable Long resetTimeMs,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection select) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Selection select,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GroupControl control) {
+
+  GroupControl resolveControl() {
+    return control == null ? GroupControl.NONE : control;
+  }
 
   boolean isOwnedBy(@Nullable String member, long memberEpoch) {
     return owner != null && owner.equals(member) && epoch == memberEpoch;
@@ -47,7 +54,8 @@ record GroupRecord(
         creationTimeMs,
         creationPosition,
         resetTimeMs,
-        select);
+        select,
+        control);
   }
 
   GroupRecord withOffset(@Nullable String newOffset) {
@@ -61,7 +69,8 @@ record GroupRecord(
         creationTimeMs,
         creationPosition,
         resetTimeMs,
-        select);
+        select,
+        control);
   }
 
   static @Nullable Token parseToken(@Nullable String offset) {

@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.MultiGauge;
-import io.micrometer.core.instrument.Tags;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
@@ -22,8 +20,8 @@ import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.read.ReadService;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.Watermarks;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +40,7 @@ public final class GroupService implements AutoCloseable {
   static final int MAX_GROUPS_PER_KEY = 512;
   private static final int MAX_TABLES_LENGTH = 64 << 10;
   private static final long SAMPLE_INTERVAL_MS = 50;
+  private static final long LAG_INTERVAL_S = 5;
 
   private final int shard;
   private final IntSupplier shardCount;
@@ -51,7 +50,7 @@ public final class GroupService implements AutoCloseable {
   private final VisiblePositions positions;
   private final OffsetResolver offsets;
   private final SelectionValidator selections;
-  private final MultiGauge lagGauge;
+  private final GroupMetrics metrics;
   private final CommandBatcher batcher;
   private final LeadershipCheck leadership;
   private final ScheduledExecutorService timer = new GuardedScheduler("group-timer", 1);
@@ -85,10 +84,9 @@ public final class GroupService implements AutoCloseable {
     batcher =
         new CommandBatcher(batch -> consensus.submitCommand(GroupStore.STATE_NAME, batch), timer);
     leadership = new LeadershipCheck(consensus, timer);
-    lagGauge =
-        MultiGauge.builder("tidemark.group.lag.transactions")
-            .description("Committed transactions after a consumer group's offset; leader only")
-            .register(registry);
+    metrics = new GroupMetrics(store, offsets, registry);
+    timer.scheduleWithFixedDelay(
+        () -> diskTasks.submitPeriodicTask(metrics::measureLagSeconds), 1, LAG_INTERVAL_S, SECONDS);
     timer.scheduleWithFixedDelay(this::runMaintenance, 1, 1, SECONDS);
     timer.scheduleWithFixedDelay(positions::recordSample, 0, SAMPLE_INTERVAL_MS, MILLISECONDS);
   }
@@ -147,14 +145,18 @@ public final class GroupService implements AutoCloseable {
     if (selection == null || (group.tables() != null && !isReset(request.action()))) {
       return CompletableFuture.completedFuture(null);
     }
-    if (!consensus.isEnabled(NodeCapability.LOG_FORMAT_3)) {
-      throw TidemarkException.of(
-          ErrorCode.INVALID_REQUEST,
-          "upgrade all nodes of shard " + shard + " before a group uses 'select'");
-    }
+    checkLogFormat("select");
     long position = positions.getLatestPosition();
     long historyId = consensus.getLog().getLineage().getHistoryId(position);
     return selections.checkSelection(principal, selection, Token.endOf(historyId, shard, position));
+  }
+
+  private void checkLogFormat(String feature) {
+    if (!consensus.isEnabled(NodeCapability.LOG_FORMAT_3)) {
+      throw TidemarkException.of(
+          ErrorCode.INVALID_REQUEST,
+          "upgrade all nodes of shard %d before a group uses '%s'".formatted(shard, feature));
+    }
   }
 
   private CompletableFuture<GroupStatus> answerForGroup(
@@ -222,6 +224,10 @@ public final class GroupService implements AutoCloseable {
                 offset -> coordinator.resetGroup(group, offset.orElse(null), definition, keyName));
       }
       case DELETE -> coordinator.deleteGroup(group);
+      case PAUSE, RESUME, SKIP, BACKFILL -> {
+        checkLogFormat(request.action().name().toLowerCase(Locale.ROOT));
+        yield new GroupUpdates(offsets).submitUpdate(coordinator, former, request);
+      }
       case LIST, PREVIEW_RESET ->
           throw new IllegalArgumentException(request.action() + " changes no group");
     };
@@ -290,7 +296,11 @@ public final class GroupService implements AutoCloseable {
 
   private void checkAccess(Principal principal, GroupRecord group, GroupRequest.Action action) {
     boolean isReserved = group.epoch() != 0 && group.keyName() == null && !principal.isAdmin();
-    boolean isManagement = isReset(action) || action == GroupRequest.Action.DELETE;
+    boolean isManagement =
+        switch (action) {
+          case HEARTBEAT, COMMIT, RELEASE, LEAVE, LIST -> false;
+          case RESET, PREVIEW_RESET, DELETE, PAUSE, RESUME, SKIP, BACKFILL -> true;
+        };
     if (!canAccess(principal, group) || (isReserved && isManagement)) {
       throw TidemarkException.of(
           ErrorCode.PERMISSION_DENIED, "group '" + group.group() + "' belongs to another API key");
@@ -318,6 +328,8 @@ public final class GroupService implements AutoCloseable {
 
   private GroupStatus describeGroup(
       GroupCoordinator coordinator, Principal principal, GroupRecord group, @Nullable Long lagMs) {
+    GroupStatus.Snapshot snapshot = GroupStatus.Snapshot.fromOffset(group.offset());
+    Long lag = offsets.computeLagTransactions(group);
     return new GroupStatus(
         group.group(),
         shard,
@@ -326,7 +338,7 @@ public final class GroupService implements AutoCloseable {
         OffsetRedaction.redactOffset(group.offset(), principal),
         coordinator.shouldRelease(group),
         coordinator.countMembers(group.group()),
-        offsets.computeLagTransactions(group),
+        lag == null || snapshot == null ? lag : Long.valueOf(snapshot.addToLag(lag)),
         lagMs,
         hasHiddenTables(principal, group) ? null : group.tables(),
         group.epoch() == 0 ? null : group.creationTimeMs(),
@@ -334,7 +346,9 @@ public final class GroupService implements AutoCloseable {
         group.resetTimeMs(),
         System.currentTimeMillis(),
         null,
-        hasHiddenTables(principal, group) ? null : group.select());
+        hasHiddenTables(principal, group) ? null : group.select(),
+        group.control(),
+        snapshot);
   }
 
   private synchronized GroupCoordinator getCoordinator(long term) {
@@ -370,19 +384,9 @@ public final class GroupService implements AutoCloseable {
 
   private void runMaintenance() {
     GroupCoordinator coordinator = findCoordinator();
-    List<MultiGauge.Row<?>> rows = new ArrayList<>();
     if (coordinator != null) {
       coordinator.expireSessions();
-      for (GroupRecord group : store.listGroups()) {
-        String name = group.group();
-        rows.add(MultiGauge.Row.of(Tags.of("group", name), () -> measureLag(name)));
-      }
     }
-    lagGauge.register(rows);
-  }
-
-  private double measureLag(String group) {
-    Long lag = offsets.computeLagTransactions(store.getGroup(group));
-    return lag == null ? Double.NaN : lag.doubleValue();
+    metrics.registerGauges(coordinator);
   }
 }

@@ -1,11 +1,13 @@
 package io.tidemark.server.group;
 
+import io.tidemark.protocol.GroupControl;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.group.GroupCommand.CommandType;
 import io.tidemark.server.log.ReplicatedState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,7 @@ public final class GroupStore implements ReplicatedState {
   /** Returns the record of {@code group}, with epoch 0 if the group does not exist. */
   synchronized GroupRecord getGroup(String group) {
     return groups.getOrDefault(
-        group, new GroupRecord(group, null, null, 0, null, null, 0, null, null, null));
+        group, new GroupRecord(group, null, null, 0, null, null, 0, null, null, null, null));
   }
 
   synchronized List<GroupRecord> listGroups() {
@@ -62,7 +64,7 @@ public final class GroupStore implements ReplicatedState {
     GroupRecord current = getGroup(name);
     boolean isAllowed =
         switch (command.type()) {
-          case ASSIGN, DELETE -> current.epoch() == command.epoch();
+          case ASSIGN, DELETE, UPDATE -> current.epoch() == command.epoch();
           case INITIALIZE, COMMIT, RELEASE -> current.isOwnedBy(command.member(), command.epoch());
           case RESET -> true;
         };
@@ -80,9 +82,13 @@ public final class GroupStore implements ReplicatedState {
     String offset =
         switch (type) {
           case INITIALIZE -> current.offset() == null ? command.offset() : current.offset();
-          case RESET -> command.offset() == null ? current.offset() : command.offset();
+          case RESET, UPDATE -> command.offset() == null ? current.offset() : command.offset();
           default -> selectLaterOffset(current.offset(), command.offset());
         };
+    GroupControl control = Objects.requireNonNullElse(command.control(), current.resolveControl());
+    if (type == CommandType.RESET && command.offset() != null) {
+      control = control.withoutSkippedTokens();
+    }
     boolean replacesTables = type == CommandType.RESET || current.tables() == null;
     boolean keepsEpoch = type == CommandType.INITIALIZE || type == CommandType.COMMIT;
     return new GroupRecord(
@@ -97,7 +103,8 @@ public final class GroupStore implements ReplicatedState {
         type == CommandType.RESET && command.offset() != null
             ? Long.valueOf(command.timeMs())
             : current.resetTimeMs(),
-        replacesTables ? command.select() : current.select());
+        replacesTables ? command.select() : current.select(),
+        control.equals(GroupControl.NONE) ? null : control);
   }
 
   /** A retried commit can arrive after a newer one. */

@@ -136,7 +136,7 @@ record OffsetResolver(int shard, CommittedLog log, VisiblePositions positions) {
   }
 
   /** A snapshot omits deleted rows, so only the backlog can remove them from the group's sink. */
-  private Token findBacklogStart(GroupRecord group) {
+  Token findBacklogStart(GroupRecord group) {
     Token token = GroupRecord.parseToken(group.offset());
     if (token == null) {
       boolean isEarliest = StartPosition.earliest().toString().equals(group.offset());

@@ -8,6 +8,7 @@ import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupRequest.Action;
 import io.tidemark.protocol.Selection;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.http.HttpRouter.Access;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +53,14 @@ public final class GroupEndpoints {
             "set-tables",
             endpoints::setTables,
             "delete",
-            endpoints::deleteGroup);
+            request -> endpoints.changeGroup(request, GroupAdmin::deleteGroup),
+            "pause",
+            request -> endpoints.changeGroup(request, GroupAdmin::pauseGroup),
+            "resume",
+            request -> endpoints.changeGroup(request, GroupAdmin::resumeGroup));
+    router.addRoute(HttpMethod.POST, "/v1/groups/skip", Access.API_KEY, endpoints::skipEvent);
+    router.addRoute(
+        HttpMethod.POST, "/v1/groups/backfill", Access.API_KEY, endpoints::backfillTable);
     handlers.forEach(
         (name, handler) ->
             router.addRoute(HttpMethod.POST, "/v1/groups/" + name, Access.API_KEY, handler));
@@ -135,9 +144,27 @@ public final class GroupEndpoints {
         .thenApply(ApiResponse::ofJson);
   }
 
-  private CompletableFuture<ApiResponse> deleteGroup(ApiRequest request) {
+  private CompletableFuture<ApiResponse> changeGroup(
+      ApiRequest request,
+      BiFunction<GroupAdmin, String, CompletableFuture<GroupAdmin.Report>> change) {
     String group = getName(request.parseBody(List.of("group")), "group");
-    return createAdmin(request, CHANGE_TIMEOUT).deleteGroup(group).thenApply(ApiResponse::ofJson);
+    return change.apply(createAdmin(request, CHANGE_TIMEOUT), group).thenApply(ApiResponse::ofJson);
+  }
+
+  private CompletableFuture<ApiResponse> skipEvent(ApiRequest request) {
+    JsonBody body = request.parseBody(List.of("group", "token"));
+    return createAdmin(request, CHANGE_TIMEOUT)
+        .skipEvent(getName(body, "group"), Token.parse(body.getString("token")))
+        .thenApply(ApiResponse::ofJson);
+  }
+
+  private CompletableFuture<ApiResponse> backfillTable(ApiRequest request) {
+    JsonBody body = request.parseBody(List.of("group", "table"));
+    String name = body.getString("table");
+    TableName table = ApiRequest.parseValue("table", () -> TableName.parse(name));
+    return createAdmin(request, CHANGE_TIMEOUT)
+        .backfillTable(getName(body, "group"), table)
+        .thenApply(ApiResponse::ofJson);
   }
 
   private GroupAdmin createAdmin(ApiRequest request, Duration timeout) {

@@ -185,7 +185,7 @@ class GroupCoordinatorTest {
     assertThat(sendHeartbeat("a"))
         .isEqualTo(
             new GroupRecord(
-                GROUP, null, "a", 1, null, List.of("shop.orders"), 0, null, null, null));
+                GROUP, null, "a", 1, null, List.of("shop.orders"), 0, null, null, null, null));
     assertThatThrownBy(() -> leader.handleHeartbeat(GROUP, "b", "key", defineTables("shop.*")))
         .hasMessageContaining("adds [shop.*] and omits []");
     assertThat(leader.countMembers(GROUP)).isOne();

@@ -33,7 +33,7 @@ class OffsetResolverTest {
   private static final LogSettings SETTINGS =
       new LogSettings(1 << 20, 1 << 30, Duration.ofDays(1), 1 << 20);
   private static final GroupRecord GROUP =
-      new GroupRecord("g", null, "m", 1, null, null, 0, null, null, null);
+      new GroupRecord("g", null, "m", 1, null, null, 0, null, null, null, null);
 
   private final Watermarks watermarks = new Watermarks();
 
@@ -165,7 +165,7 @@ class OffsetResolverTest {
 
   private static GroupRecord createGroup(long creationTimeMs, long creationPosition) {
     return new GroupRecord(
-        "g", null, "m", 1, null, null, creationTimeMs, creationPosition, null, null);
+        "g", null, "m", 1, null, null, creationTimeMs, creationPosition, null, null, null);
   }
 
   private static void appendBeyondRetention(TestLog log) throws IOException {

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A group member's session with one shard's leader: heartbeats, offset commits, and the start and
  * end of ownership. At most one request is in flight. Confined to the coordinator thread, except
- * {@link #isConsuming} and {@link #getFailure}.
+ * {@link #isConsuming}, {@link #isSnapshotComplete} and {@link #getFailure}.
  */
 public final class ShardMembership {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardMembership.class);
@@ -39,6 +39,7 @@ public final class ShardMembership {
   private final RunningCalls runningCalls = new RunningCalls();
   private @Nullable ShardProcessor processor;
   private volatile boolean consuming;
+  private volatile boolean isSnapshotComplete;
   private volatile @Nullable ShardFailedException shardFailure;
   private long lastAttemptTimeNs;
   private @Nullable String offsetAtFailure;
@@ -75,6 +76,11 @@ public final class ShardMembership {
 
   public @Nullable ShardFailedException getFailure() {
     return shardFailure;
+  }
+
+  /** Returns whether the last known offset of the group follows any snapshot of this shard. */
+  public boolean isSnapshotComplete() {
+    return isSnapshotComplete;
   }
 
   public boolean hasLeft() {
@@ -172,6 +178,9 @@ public final class ShardMembership {
 
   private void handleStatus(GroupRequest request, GroupStatus status, long sendTimeNs) {
     context.origin().recordStatus(status, sendTimeNs, System.nanoTime());
+    isSnapshotComplete =
+        status.offset() != null
+            && !(StartPosition.parse(status.offset()) instanceof StartPosition.AfterCursor);
     needsFirstOffset = false;
     isReleaseRequested = status.releaseRequested();
     boolean hasOtherOwner = status.owner() != null && !context.memberId().equals(status.owner());
@@ -195,8 +204,7 @@ public final class ShardMembership {
       LOGGER.info(
           "Group {}: consuming shard {} at epoch {} from {}", group, shard, status.epoch(), start);
       processor =
-          new ShardProcessor(
-              context, shard, status.epoch(), start, runningCalls, this::handlePermanentError);
+          new ShardProcessor(context, status, start, runningCalls, this::handlePermanentError);
       resetTimeAtStartMs = status.resetTimeMs();
       lastAttemptTimeNs = System.nanoTime();
     }

@@ -8,6 +8,7 @@ import io.tidemark.client.internal.routing.Backoff;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.GroupRequest;
+import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.ShardFailedException;
 import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
@@ -54,18 +55,17 @@ final class ShardProcessor {
 
   ShardProcessor(
       GroupContext context,
-      int shard,
-      long epoch,
+      GroupStatus status,
       StartPosition start,
       RunningCalls runningCalls,
       Consumer<TidemarkException> onStreamFailure) {
     this.onStreamFailure = onStreamFailure;
     this.context = context;
-    this.shard = shard;
-    this.epoch = epoch;
+    shard = status.shard();
+    epoch = status.epoch();
     this.runningCalls = runningCalls;
     isStartDurable = start.getLogToken() != null || start.equals(StartPosition.earliest());
-    filter = new GroupFilter(context.options().filter());
+    filter = new GroupFilter(context.options().filter(), status.control());
     memory = context.budget().openAccount();
     scheduler =
         context.usesBatches()

@@ -36,11 +36,11 @@ public final class PendingRequests {
     finishedCount.incrementAndGet();
   }
 
-  long getStartedCount() {
+  public long getStartedCount() {
     return startedCount.get();
   }
 
-  long getFinishedCount() {
+  public long getFinishedCount() {
     return finishedCount.get();
   }
 }

@@ -32,7 +32,8 @@ public final class Router {
   final RequestDispatcher dispatcher;
   final List<ShardStream> streams = new ArrayList<>();
   private @Nullable PrimaryListener primaryListener;
-  private @Nullable ShardRoute route;
+  private volatile @Nullable ShardRoute route;
+  private volatile boolean lacksUsableServer;
   private boolean started;
   private boolean closed;
 
@@ -77,6 +78,12 @@ public final class Router {
 
   boolean hasActiveServer() {
     return nodes.getSelector().getActiveNode() != NodeSelector.NO_NODE;
+  }
+
+  /** Returns whether this client has tried the shard's servers, and none is usable now. */
+  public boolean isUnavailable() {
+    ShardRoute shardRoute = route;
+    return (shardRoute == null ? this : shardRoute.getTarget()).lacksUsableServer;
   }
 
   public static TidemarkException createClosedError() {
@@ -137,6 +144,8 @@ public final class Router {
     if (!started || closed) {
       return;
     }
+    lacksUsableServer =
+        nodes.getSelector().getUsableMask() == 0 && !nodes.getSelector().hasPendingFirstConnect();
     nodes.updateStandby();
     int activeMask = 0;
     for (ShardStream stream : streams) {

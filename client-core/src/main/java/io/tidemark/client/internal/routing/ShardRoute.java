@@ -33,7 +33,7 @@ final class ShardRoute {
   private final List<ShardStream> streams = new ArrayList<>();
   private @Nullable Router pool;
   private Mode mode = Mode.DISCOVERED;
-  private Router target;
+  private volatile Router target;
   private boolean isUsed;
   private boolean hasPoolServed;
   private long failureStartNs = NO_FAILURE;
@@ -45,6 +45,11 @@ final class ShardRoute {
     this.clock = clock;
     this.firstUseListener = firstUseListener;
     target = nodeRouter;
+  }
+
+  /** Returns the router that serves the shard now. Thread-safe. */
+  Router getTarget() {
+    return target;
   }
 
   @Nullable Router getPool() {

@@ -256,7 +256,7 @@ class EventSchedulerTest {
     return new EventScheduler(
         options.group(),
         options.orderingKey(),
-        new GroupFilter(options.filter())::admitEvent,
+        new GroupFilter(options.filter(), null)::admitEvent,
         new EventBudget(options.maxBufferedBytes(), 1).openAccount(),
         (event, onHandled) -> running.add(new RunningEvent(event, onHandled)));
   }

@@ -119,6 +119,8 @@ class GroupOriginTest {
             null,
             leaderTimeMs,
             null,
+            null,
+            null,
             null);
     origin.recordStatus(status, 0, 20_000_000);
   }
