@@ -167,3 +167,7 @@ Events were up to 21 s late where commits were at most 6 s late, and primaries a
 2. The applier and flow control on a starved replica that is the only one left.
 3. Consumer machines with up to two thirds of their cores withheld, which raise the healthy shards' p99 from about 50 at the commit to 141.
 4. 527 bytes per read-back through gateways, of which the standby's duplicates are an unknown part.
+
+## One shard set with faster handovers
+
+**Question.** Do the earlier handover, the applier's queue and the new flow control shorten the tail and the lost zone on separate machines? Is the direct path's collapse gone with the admission limit's fix?
