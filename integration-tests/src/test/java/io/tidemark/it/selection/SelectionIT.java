@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs consumers with selections on one shard, directly and through a gateway with TLS. */
 @Timeout(300)
@@ -440,19 +439,61 @@ class SelectionIT extends SelectionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "a schema has no ENUM labels", withExceptions = AssertionError.class)
   void streamFailsAfterDdlThatRespellsASelectedEnumLabel() throws Exception {
     cluster.executeSql(0, "CREATE TABLE shop.labels (id INT PRIMARY KEY, status ENUM('PAID'))");
     StartPosition start = StartPosition.after(cluster.getCommitToken(client, 0));
     cluster.executeSql(
         0,
+        "INSERT shop.labels VALUES (1, 1)",
         "ALTER TABLE shop.labels MODIFY status ENUM('paid')",
-        "INSERT shop.labels VALUES (1, 1)");
+        "INSERT shop.labels VALUES (2, 1)");
     Token end = cluster.getCommitToken(client, 0);
 
     String selection = "[{\"table\":\"shop.labels\",\"where\":{\"status\":\"PAID\"}}]";
-    Subscription stream = subscribe(0, selection, start);
-    assertThatThrownBy(() -> readJsonUntil(stream, end)).hasMessageContaining("column 'status'");
+    for (int index = 0; index < 2; index++) {
+      try (Subscription stream = subscribe(index, selection, start)) {
+        List<Operation> operations = new ArrayList<>();
+        assertThatThrownBy(
+                () -> {
+                  EventBatch batch;
+                  do {
+                    batch = stream.pollBatch(TestCluster.TIMEOUT);
+                    batch.events().forEach(event -> operations.add(event.operation()));
+                  } while (end.isAfter(batch.resumeToken()));
+                })
+            .hasMessageContaining("column 'status': expected one of [paid], got 'PAID'");
+        assertThat(operations).containsExactly(Operation.CREATE, Operation.DDL);
+      }
+    }
+  }
+
+  @Test
+  void valueThatIsNoLabelIsRefusedAtTheStart() throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.flags (id INT PRIMARY KEY, status ENUM('PAID', 'it''s', 'a\\\\b', 'é'),"
+            + " icon ENUM('😀'), tags SET('a', 'b', 'c'))");
+    StartPosition start = StartPosition.after(cluster.getCommitToken(client, 0));
+    cluster.executeSql(
+        0, "INSERT shop.flags VALUES (1, 2, 1, 'c,a'), (2, 3, 1, ''), (3, 4, 1, 'b')");
+    Token end = cluster.getCommitToken(client, 0);
+
+    TableSelection table = TableSelection.of("shop.flags");
+    TableSelection valid =
+        table.where("status", "it's", "a\\b", "é").where("icon", "😀").where("tags", "a,c", "");
+    for (int index = 0; index < 2; index++) {
+      Selection.of(valid).bindTo(selectClient(index).describeTable(0, table.getTable()).join());
+      assertThat(readJsonUntil(subscribe(index, Selection.of(valid).toString(), start), end))
+          .hasSize(2);
+      for (TableSelection invalid :
+          List.of(table.where("status", "PAYED"), table.where("tags", "c,a"))) {
+        try (Subscription stream =
+            subscribe(index, Selection.of(invalid).toString(), StartPosition.latest())) {
+          assertThatThrownBy(() -> stream.pollBatch(TestCluster.TIMEOUT))
+              .hasMessageContaining("invalid value for");
+        }
+      }
+    }
   }
 
   @Test
