@@ -5,6 +5,7 @@ from ._errors import ShardFailedError, TidemarkError
 from ._group import GroupConsumer
 from ._model import Event, KeyRead, ReadResult, Row, VisiblePosition, WhereRead
 from ._subscription import Subscription
+from ._tokens import TOKENS_HEADER, format_tokens, parse_tokens
 
 __all__ = [
     "Client",
@@ -15,7 +16,10 @@ __all__ = [
     "Row",
     "ShardFailedError",
     "Subscription",
+    "TOKENS_HEADER",
     "TidemarkError",
     "VisiblePosition",
     "WhereRead",
+    "format_tokens",
+    "parse_tokens",
 ]

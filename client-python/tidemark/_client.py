@@ -155,6 +155,10 @@ class Client:
         """Return a token for `gtid`, which may be a GTID set, and a MySQL server that shows it."""
         return self._wait_for_position(shard, {"shard": shard, "gtid": gtid})
 
+    def get_current_token(self, shard: int) -> str:
+        """Return a token that covers every write to `shard` that was acknowledged before now."""
+        return str(self._post_json(shard, "/v1/token", {"shard": shard})["token"])
+
     def check_throttle(self, shard: int) -> str | None:
         """Return why batch jobs should not write to `shard` now, or None if they may."""
         try:

@@ -175,6 +175,11 @@ public final class InMemoryClient extends TidemarkClient {
   }
 
   @Override
+  public CompletableFuture<Token> getCurrentTokenAsync(int shard, Duration timeout) {
+    return runRequest(() -> getShard(shard).getEndToken());
+  }
+
+  @Override
   public CompletableFuture<List<TableName>> fetchKeyTables(int shard, Duration timeout) {
     return runRequest(List::of);
   }

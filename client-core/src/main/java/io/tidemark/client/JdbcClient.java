@@ -6,8 +6,10 @@ import io.tidemark.client.internal.jdbc.JdbcTasks;
 import io.tidemark.client.internal.jdbc.MysqlConnector;
 import io.tidemark.client.internal.jdbc.PrimaryDataSource;
 import io.tidemark.client.internal.jdbc.ReplicaMonitor;
+import io.tidemark.client.internal.jdbc.TokenDataSource;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.protocol.TokenSet;
 import io.tidemark.protocol.task.GuardedScheduler;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -97,6 +99,23 @@ public final class JdbcClient implements AutoCloseable {
   public Connection openReplicaConnection(Token token) throws SQLException, InterruptedException {
     String address = client.waitForToken(token).mysqlAddress();
     return replicasByAddress.computeIfAbsent(address, this::startMonitor).acquireConnection();
+  }
+
+  /**
+   * Returns a data source for reads, as by JPA, whose {@code getConnection} calls {@code tokens} on
+   * the caller's thread, and then {@link #openReplicaConnection} with the token of {@code shard}.
+   * Without such a token, or for null, it takes the shard's current token. Do not wrap it in a
+   * pool, whose connections would skip that wait; {@link JdbcOptions} has the replicas' pools.
+   */
+  public DataSource getReadDataSource(int shard, Supplier<@Nullable TokenSet> tokens) {
+    client.awaitShard(shard);
+    ClientConfig.checkShard(shard, client.getShardCount());
+    return new TokenDataSource(
+        () -> {
+          TokenSet known = tokens.get();
+          Token token = known == null ? null : known.findToken(shard);
+          return openReplicaConnection(token != null ? token : client.getCurrentToken(shard));
+        });
   }
 
   /** Returns an unpooled data source for the MySQL server of {@code node}, whatever its role. */

@@ -210,6 +210,16 @@ final class NetworkClient extends TidemarkClient {
   }
 
   @Override
+  public CompletableFuture<Token> getCurrentTokenAsync(int shard, Duration timeout) {
+    try {
+      return submitRequest(shard, new Request.CurrentToken(shard), timeout, /* hasToken= */ false)
+          .thenApply(Message.WaitResult::token);
+    } catch (TidemarkException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
   public CompletableFuture<Optional<String>> checkThrottleAsync(int shard) {
     try {
       return submitRequest(

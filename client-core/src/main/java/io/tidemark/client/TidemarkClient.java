@@ -264,6 +264,17 @@ public abstract sealed class TidemarkClient implements AutoCloseable
   }
 
   /**
+   * Yields a token that covers every write to {@code shard} that was acknowledged before this call.
+   * The shard's leader confirms it with a quorum, so the request waits through a failover.
+   */
+  public abstract CompletableFuture<Token> getCurrentTokenAsync(int shard, Duration timeout);
+
+  /** Calls {@link #getCurrentTokenAsync} with the default timeout and waits for the result. */
+  public Token getCurrentToken(int shard) throws InterruptedException {
+    return awaitResult(getCurrentTokenAsync(shard, requestTimeout));
+  }
+
+  /**
    * Joins a consumer group and passes the events of this member's shards to {@code handler}.
    *
    * @param request the tables, and the start for shards without a stored offset; it must cover all

@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +117,13 @@ public final class TableSelection {
   /** Returns the columns of {@code before} and {@code after}; empty for all. */
   public List<String> getColumns() {
     return columns;
+  }
+
+  /** Returns the columns that {@code where}, {@code changed} and {@code columns} name. */
+  public List<String> listNamedColumns() {
+    return Stream.of(valuesByColumn.keySet(), changedColumns, columns)
+        .flatMap(Collection::stream)
+        .toList();
   }
 
   /** Returns whether any event or column of the table can be omitted. */

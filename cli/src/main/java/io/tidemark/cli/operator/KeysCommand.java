@@ -11,6 +11,7 @@ import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.config.Quantities;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
+import io.tidemark.server.security.ColumnList;
 import io.tidemark.server.security.KeyQuota;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +48,8 @@ public final class KeysCommand {
         names = "--table",
         required = true,
         paramLabel = "PATTERN",
-        description = "A table that the key may read: DB.TABLE, DB.* or *; repeatable.")
+        description =
+            "A table that the key may read: DB.TABLE, DB.TABLE(COLUMN,...), DB.* or *; repeatable.")
     private List<String> tables;
 
     @Option(
@@ -60,8 +62,17 @@ public final class KeysCommand {
     protected void run() throws IOException, InterruptedException {
       checkUsage(outputFile == null || Files.notExists(outputFile), outputFile + " already exists");
       String key = Credentials.generateApiKey();
-      ApiKeyRecord record =
-          parseArgument(() -> new ApiKeyRecord(name, ApiKeys.hashKey(key), tables));
+      parseArgument(() -> ApiKeyRecord.checkName(name));
+      List<ColumnList> lists = parseArgument(() -> ApiKeyRecord.parseColumnLists(tables));
+      ApiKeyRecord record;
+      if (lists.isEmpty()) {
+        record = parseArgument(() -> new ApiKeyRecord(name, ApiKeys.hashKey(key), tables));
+      } else {
+        String tokens = ColumnGrants.fetchGrantTokens(clientConfig.load(), lists).toString();
+        record =
+            parseArgument(
+                () -> new ApiKeyRecord(name, ApiKeys.hashColumnListKey(key), tables, tokens));
+      }
       ClientConfig config = clientConfig.load();
       if (outputFile != null) {
         // Fails before the key exists if the file is unwritable, or a concurrent command has it.

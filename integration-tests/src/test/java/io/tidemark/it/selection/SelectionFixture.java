@@ -47,6 +47,8 @@ abstract class SelectionFixture {
   @TempDir private static Path certificateDirectory;
   static TestCluster cluster;
   private static Process gateway;
+  static ClientConfig gatewayConfig;
+  static String gatewayUrl;
   static TidemarkClient client;
   static TidemarkClient gatewayClient;
 
@@ -55,18 +57,20 @@ abstract class SelectionFixture {
     cluster = TestCluster.start(1);
     Gateways.issueCertificate(cluster, certificateDirectory);
     var address = new ClientConfig.Gateway("127.0.0.1:" + TestPorts.reservePort(), true);
+    int httpPort = TestPorts.reservePort();
+    gatewayUrl = "https://127.0.0.1:" + httpPort;
     gateway =
         ChildProcesses.start(
             Gateways.createProcessBuilder(
                 cluster,
                 address.address(),
                 cluster.getLogFile("s0-a").resolveSibling("gateway"),
-                "--http-port=" + TestPorts.reservePort(),
+                "--http-port=" + httpPort,
                 "--certificates=" + certificateDirectory));
     cluster.executeSql(0, "CREATE DATABASE shop");
     client = cluster.connectClient();
-    gatewayClient =
-        TidemarkClient.connect(cluster.getClientConfig().withGateways(List.of(address)));
+    gatewayConfig = cluster.getClientConfig().withGateways(List.of(address));
+    gatewayClient = TidemarkClient.connect(gatewayConfig);
     Token token = cluster.getCommitToken(client, 0);
     cluster.waitUntil(
         "the gateway serves",

@@ -47,4 +47,7 @@ public enum Capability {
 
   /** The client accepts {@link Message.Schema#hasLabels}. */
   COLUMN_LABELS,
+
+  /** The server accepts {@link Message.GetCurrentToken}. */
+  CURRENT_TOKENS,
 }

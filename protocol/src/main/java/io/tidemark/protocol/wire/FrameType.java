@@ -24,6 +24,7 @@ public final class FrameType {
   public static final byte DESCRIBE_KEY = 0x22;
   public static final byte CHECK_THROTTLE = 0x2c;
   public static final byte SUBSCRIBE_SELECTION = 0x30;
+  public static final byte GET_CURRENT_TOKEN = 0x31;
 
   /** The only type that travels in both directions. */
   public static final byte CAPABILITIES = 0x40;

@@ -195,6 +195,11 @@ public sealed interface Message {
   /** The tables and {@code DATABASE.*} patterns that an API key allows; empty for all tables. */
   record KeyTables(int id, List<String> tables) implements Message {}
 
+  /**
+   * Requests a {@link WaitResult} without an address, whose token covers every acknowledged write.
+   */
+  record GetCurrentToken(int id, int shard, int timeoutMs) implements Message {}
+
   /** Asks the primary of {@code shard} whether batch jobs may write. */
   record CheckThrottle(int id, int shard) implements Message {}
 

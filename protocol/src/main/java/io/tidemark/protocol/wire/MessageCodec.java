@@ -107,6 +107,8 @@ public final class MessageCodec {
       case FrameType.SCHEMA -> readSchema(input);
       case FrameType.WAIT_RESULT -> new Message.WaitResult(id, readToken(input), readString(input));
       case FrameType.DESCRIBE_KEY -> new Message.DescribeKey(id);
+      case FrameType.GET_CURRENT_TOKEN ->
+          new Message.GetCurrentToken(id, input.readInt(), input.readInt());
       case FrameType.CHECK_THROTTLE -> new Message.CheckThrottle(id, input.readInt());
       case FrameType.THROTTLE_RESULT -> new Message.ThrottleResult(id, readString(input));
       case FrameType.KEY_TABLES ->
@@ -256,6 +258,9 @@ public final class MessageCodec {
       return FrameType.PROBE;
     } else if (message instanceof Message.DescribeKey) {
       return FrameType.DESCRIBE_KEY;
+    } else if (message instanceof Message.GetCurrentToken request) {
+      output.writeInt(request.shard()).writeInt(request.timeoutMs());
+      return FrameType.GET_CURRENT_TOKEN;
     } else if (message instanceof Message.CheckThrottle check) {
       output.writeInt(check.shard());
       return FrameType.CHECK_THROTTLE;

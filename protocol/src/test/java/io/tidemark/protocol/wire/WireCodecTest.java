@@ -112,6 +112,7 @@ class WireCodecTest {
     values.add(new Message.WaitResult(id, TOKEN, text));
     values.add(new Message.DescribeKey(id));
     values.add(new Message.CheckThrottle(id, 47));
+    values.add(new Message.GetCurrentToken(id, 47, 5_000));
     values.add(new Message.ThrottleResult(id, text));
     values.add(new Message.KeyTables(id, List.of(text)));
     values.add(

@@ -59,12 +59,20 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
   }
 
   private CompletableFuture<ApiResponse> createKey(ApiRequest request) {
-    JsonBody body = request.parseBody(List.of("name", "sha256", "tables"));
+    JsonBody body = request.parseBody(List.of("name", "sha256", "tables", "grant_tokens"));
     List<String> tables = body.getStrings("tables");
     ApiKeyRecord key =
         ApiRequest.parseValue(
             "body",
-            () -> new ApiKeyRecord(body.getString("name"), body.getString("sha256"), tables));
+            () ->
+                new ApiKeyRecord(
+                    body.getString("name"),
+                    body.getString("sha256"),
+                    tables,
+                    body.findString("grant_tokens")));
+    if (key.grantTokens() != null && !consensus.isEnabled(NodeCapability.LOG_FORMAT_3)) {
+      throw ApiRequest.createInvalidError("upgrade all nodes of the shard to use column lists");
+    }
     return submitCommand(ServiceKeyStore.encodeCreation(key), "Created API key " + key.name());
   }
 

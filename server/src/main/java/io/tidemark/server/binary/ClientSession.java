@@ -54,6 +54,13 @@ final class ClientSession {
           wait, () -> group.getShard(wait.token().shard()).waits().awaitToken(principal, wait));
     } else if (message instanceof Message.WaitForGtid wait) {
       answerLater(wait, () -> group.getShard(wait.shard()).waits().awaitGtid(principal, wait));
+    } else if (message instanceof Message.GetCurrentToken request) {
+      answerLater(
+          request,
+          () -> {
+            usage.admitRead(1);
+            return group.getShard(request.shard()).waits().getCurrentToken(principal, request);
+          });
     } else if (message instanceof Message.GetTopology) {
       connection.sendMessage(group.context.topology().get());
     } else if (message instanceof Message.DescribeKey) {

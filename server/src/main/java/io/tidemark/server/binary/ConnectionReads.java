@@ -184,6 +184,7 @@ final class ConnectionReads {
   private final ConnectionGroup group;
   private final Principal principal;
   private final KeyUsage usage;
+  private final @Nullable ColumnListResponder columnLists;
   private final UnansweredReads unansweredReads;
   private final IntObjectMap<Message.DefineTable> tablesById = new IntObjectHashMap<>();
 
@@ -196,6 +197,8 @@ final class ConnectionReads {
       Principal principal,
       UnansweredReads unansweredReads) {
     this.unansweredReads = unansweredReads;
+    columnLists =
+        principal.hasColumnLists() ? new ColumnListResponder(connection, group, principal) : null;
     usage = group.context.admission().getUsage(principal);
     this.connection = connection;
     this.group = group;
@@ -273,6 +276,10 @@ final class ConnectionReads {
     ShardReader reader = null;
     try {
       MultiReadCodec.MultiRead read = MultiReadCodec.readRequest(frame, this::getDefinition);
+      if (columnLists != null) {
+        columnLists.answerRead(id, FrameType.MULTI_READ, read);
+        return;
+      }
       Token token = read.token();
       ReadDispatcher dispatcher = group.getDispatcher(token.shard());
       reader = dispatcher.getReader();
@@ -383,6 +390,10 @@ final class ConnectionReads {
       long currentHistoryId) {
     ShardReader reader = dispatcher.getReader();
     try {
+      if (columnLists != null) {
+        columnLists.answerRead(run.getId(), FrameType.READ, run.copyRead(definition));
+        return;
+      }
       int keyCount = run.getKeyCount();
       admitRead(reader, keyCount);
       List<String> columns = definition.columns();

@@ -6,9 +6,9 @@ import io.tidemark.protocol.GroupRequest;
 import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.wire.Message;
+import io.tidemark.server.consensus.CurrentTokens;
 import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.read.LocalReadService;
-import io.tidemark.server.read.ReadService;
 import io.tidemark.server.read.ShardReader;
 import io.tidemark.server.security.Principal;
 import java.util.List;
@@ -49,13 +49,18 @@ public record ServedShard(
     CompletableFuture<List<GroupStatus>> handleRequest(Principal principal, GroupRequest request);
   }
 
-  /** Answers the requests that wait for a MySQL server. Thread-safe and non-blocking. */
+  /**
+   * Answers the requests that wait for a MySQL server or a quorum. Thread-safe and non-blocking.
+   */
   public interface WaitHandler {
     CompletableFuture<Message.WaitResult> awaitToken(
         Principal principal, Message.WaitForToken request);
 
     CompletableFuture<Message.WaitResult> awaitGtid(
         Principal principal, Message.WaitForGtid request);
+
+    CompletableFuture<Message.WaitResult> getCurrentToken(
+        Principal principal, Message.GetCurrentToken request);
   }
 
   /** Serves a node's own copy, whose MySQL server clients reach at {@code mysqlAddress}. */
@@ -64,12 +69,23 @@ public record ServedShard(
       EventSource events,
       GroupHandler groups,
       ThrottleHandler throttle,
+      CurrentTokens tokens,
       String mysqlAddress) {
     return new ServedShard(
-        reads.getReader(), events, new LocalWaits(reads, mysqlAddress), groups, throttle);
+        reads.getReader(), events, new LocalWaits(reads, tokens, mysqlAddress), groups, throttle);
   }
 
-  private record LocalWaits(ReadService reads, String mysqlAddress) implements WaitHandler {
+  private record LocalWaits(LocalReadService reads, CurrentTokens tokens, String mysqlAddress)
+      implements WaitHandler {
+    @Override
+    public CompletableFuture<Message.WaitResult> getCurrentToken(
+        Principal principal, Message.GetCurrentToken request) {
+      reads.getReader().checkServing();
+      return tokens
+          .getCurrentToken()
+          .thenApply(token -> new Message.WaitResult(request.id(), token, ""));
+    }
+
     @Override
     public CompletableFuture<Message.WaitResult> awaitToken(
         Principal principal, Message.WaitForToken request) {

@@ -4,6 +4,7 @@ import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
+import io.tidemark.server.security.ColumnGuard;
 import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,28 +49,33 @@ public final class BatchReader {
       StreamRequest request,
       Token afterToken,
       Runnable onReadable) {
-    this(liveBatches, null, largeTransactions, request, afterToken, onReadable);
+    this(liveBatches, null, null, largeTransactions, request, afterToken, onReadable);
   }
 
   BatchReader(
       BatchCache liveBatches,
       @Nullable BatchLoader replayLoader,
+      @Nullable ColumnGuard guard,
       LargeTransactionCache largeTransactions,
       StreamRequest request,
       Token afterToken,
       Runnable onReadable) {
-    this.sourceFormat =
-        request.selection() == null ? request.format() : liveBatches.getSourceFormat();
+    if (guard == null && request.principal().hasColumnLists()) {
+      throw new IllegalStateException("an API key with column lists needs a guard");
+    }
+    boolean hasWholeTables = request.selection() == null && guard == null;
+    this.sourceFormat = hasWholeTables ? request.format() : liveBatches.getSourceFormat();
     this.liveBatches = liveBatches.openCursor(sourceFormat);
     this.replayLoader = replayLoader;
     this.largeTransactions = largeTransactions;
     this.request = request;
     this.filter = EventFilter.of(request.tables(), request.principal());
     this.selector =
-        request.selection() == null
+        hasWholeTables
             ? null
             : new EventSelector(
                 request.selection(),
+                guard,
                 request.format(),
                 filter,
                 liveBatches.getBatchIndexes(),

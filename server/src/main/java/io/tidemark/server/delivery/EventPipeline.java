@@ -13,6 +13,7 @@ import io.tidemark.server.change.EffectEncoder;
 import io.tidemark.server.limit.MemoryBudget;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.Lineage;
+import io.tidemark.server.security.ColumnGuard;
 import io.tidemark.server.security.Principal;
 import io.tidemark.server.watermark.ServingState;
 import io.tidemark.server.watermark.Watermarks;
@@ -153,7 +154,13 @@ public final class EventPipeline implements EventSource, DecodedTransactionSourc
     Token startToken = resolveStart(from);
     var batches =
         new BatchReader(
-            tail.getBatches(), replayCache, largeTransactions, request, startToken, onReadable);
+            tail.getBatches(),
+            replayCache,
+            ColumnGuard.create(request.principal(), log, startToken.shard()),
+            largeTransactions,
+            request,
+            startToken,
+            onReadable);
     EventFilter filter = batches.getFilter();
     var logReader = new LogEventReader(log, watermarks.released(), batches);
     EventReader reader =

@@ -9,11 +9,15 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.server.limit.LargeRowAdmission;
+import io.tidemark.server.security.ColumnGuard;
 import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one subscriber's {@link Selection} to binary batches, and adds ranges of shared encodings
- * to its deliveries. See journal/decisions/selections.md. Not thread-safe.
+ * Applies one subscriber's {@link Selection} and column lists to binary batches, and adds ranges of
+ * shared encodings to its deliveries. See journal/decisions/selections.md. Not thread-safe.
  */
 final class EventSelector {
   /** Beyond this count the bindings are created again. */
@@ -30,22 +34,29 @@ final class EventSelector {
       BoundSelection selection, RowPredicate predicate, RowGroup.Encoding encoding)
       implements Binding {}
 
-  private final Selection selection;
+  private final @Nullable Selection selection;
+  private final @Nullable ColumnGuard guard;
   private final EventFormat format;
   private final BatchIndexCache indexes;
   private final LargeRowAdmission largeRows;
   private final LongObjectMap<Binding> bindingsBySchema = new LongObjectHashMap<>();
   private final BitSet selectedIndexes = new BitSet();
+
+  /** The selected events that {@link #guard} refuses, whether or not they match. */
+  private final BitSet refusedIndexes = new BitSet(0);
+
   private EventFilter filter;
   private boolean isInSnapshot;
 
   EventSelector(
-      Selection selection,
+      @Nullable Selection selection,
+      @Nullable ColumnGuard guard,
       EventFormat format,
       EventFilter filter,
       BatchIndexCache indexes,
       LargeRowAdmission largeRows) {
     this.selection = selection;
+    this.guard = guard;
     this.format = format;
     this.filter = filter;
     this.indexes = indexes;
@@ -74,7 +85,7 @@ final class EventSelector {
       return limitToken;
     }
     BatchIndex batchIndex = indexes.getIndex(batch);
-    if (!selectEvents(batchIndex)) {
+    if (!selectEvents(batch, batchIndex)) {
       return limitToken;
     }
     int startIndex = batch.findIndexAfter(afterToken);
@@ -83,6 +94,9 @@ final class EventSelector {
     while (index >= 0 && index < endIndex) {
       RowGroup group = batchIndex.findGroup(index);
       Binding binding = group == null ? null : getBinding(group);
+      if (guard != null && refusedIndexes.get(index)) {
+        binding = new Failed(guard.createPositionError(batch.getTable(index)));
+      }
       if (binding instanceof Failed failed && delivery.getEventCount() == 0) {
         throw failed.error();
       }
@@ -95,9 +109,14 @@ final class EventSelector {
       if (group != null && binding instanceof Accepted accepted) {
         runEnd = Math.min(selectedIndexes.nextClearBit(index), endIndex);
         runEnd = Math.min(runEnd, group.eventIndexes.nextClearBit(index));
+        int refusedIndex = refusedIndexes.nextSetBit(index);
+        runEnd = refusedIndex < 0 ? runEnd : Math.min(runEnd, refusedIndex);
         runEnd = index + addRows(delivery, group, accepted, index, runEnd, maxBytes);
       } else if (filter.accepts(batch.getTable(index), batch.getScope(index))) {
         var events = batch.decodeEvents(index, runEnd);
+        if (guard != null) {
+          events.replaceAll(guard::redactEvent);
+        }
         delivery.addAccepted(BatchEncoder.encode(events, batch.getEndToken(), format), filter);
         if (events.get(0).ddl() != null) {
           delivery.recordDdl();
@@ -112,8 +131,9 @@ final class EventSelector {
    * Selects the events that pass, and those at which the subscription fails. Returns false if there
    * are none.
    */
-  private boolean selectEvents(BatchIndex batchIndex) {
+  private boolean selectEvents(EncodedBatch batch, BatchIndex batchIndex) {
     selectedIndexes.clear();
+    refusedIndexes.clear();
     addIndexes(batchIndex.otherEventIndexes);
     for (RowGroup group : batchIndex.groups) {
       Binding binding = getBinding(group);
@@ -122,8 +142,22 @@ final class EventSelector {
       } else if (binding instanceof Failed) {
         addIndexes(group.eventIndexes);
       }
+      if (guard != null && !(binding instanceof Rejected)) {
+        selectRefusedEvents(guard, batch, group);
+      }
     }
     return !selectedIndexes.isEmpty();
+  }
+
+  private void selectRefusedEvents(ColumnGuard columnGuard, EncodedBatch batch, RowGroup group) {
+    IntPredicate isAllowed =
+        index ->
+            columnGuard.allowsPosition(group.schema.getTable(), batch.getToken(index).position());
+    int[] rows = group.eventIndexesByRow;
+    if (!isAllowed.test(rows[0]) || !isAllowed.test(rows[rows.length - 1])) {
+      group.eventIndexes.stream().filter(isAllowed.negate()).forEach(refusedIndexes::set);
+      selectedIndexes.or(refusedIndexes);
+    }
   }
 
   private void addIndexes(BitSet eventIndexes) {
@@ -163,7 +197,10 @@ final class EventSelector {
 
   private Binding bindTo(TableSchema schema) {
     try {
-      BoundSelection bound = selection.bindTo(schema);
+      BoundSelection bound =
+          guard != null
+              ? guard.bindSelection(selection, schema)
+              : Objects.requireNonNull(selection).bindTo(schema);
       return new Accepted(
           bound,
           isInSnapshot ? bound.predicate().withoutChanged() : bound.predicate(),

@@ -1,10 +1,10 @@
 package io.tidemark.server.delivery;
 
 import io.tidemark.mysql.decode.NamedTables;
-import io.tidemark.mysql.sql.SqlTokenizer;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.security.ColumnGuard;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param tables a determined cascade's parent, or the tables in the text of a DDL event
  */
 record Restriction(List<TableName> tables, ChangeEvent redactedEvent, EventFormat format) {
-  private static final String REDACTED_STATEMENT =
-      "/* withheld: the statement can name a table that this API key does not allow */";
 
   /** Only an API key for all tables may read it. A gateway's upstream can omit the parent. */
   private static final TableName UNKNOWN_PARENT = new TableName("", "");
@@ -32,7 +30,9 @@ record Restriction(List<TableName> tables, ChangeEvent redactedEvent, EventForma
       return null;
     }
     List<TableName> tables = NamedTables.findOtherTables(event.ddl(), event.table());
-    return tables.isEmpty() ? null : new Restriction(tables, redactStatement(event), format);
+    return tables.isEmpty()
+        ? null
+        : new Restriction(tables, ColumnGuard.withholdStatement(event, "a table"), format);
   }
 
   /** Returns the parent table of a determined cascade, and null for any other event. */
@@ -51,19 +51,5 @@ record Restriction(List<TableName> tables, ChangeEvent redactedEvent, EventForma
 
   EncodedBatch encodeRedacted() {
     return BatchEncoder.encode(List.of(redactedEvent), redactedEvent.token(), format);
-  }
-
-  private static ChangeEvent redactStatement(ChangeEvent event) {
-    String verb = new SqlTokenizer(Objects.requireNonNull(event.ddl()), 0).peekKeyword();
-    return new ChangeEvent(
-        event.token(),
-        event.operation(),
-        event.table(),
-        null,
-        null,
-        null,
-        null,
-        verb + " " + REDACTED_STATEMENT,
-        event.transaction());
   }
 }

@@ -99,6 +99,9 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
         new ShardReader(
             this, assembler, this, /* overlay= */ null, settings, System::nanoTime, registry);
     reader.setCacheOwner(owner);
+    reader.forwardColumnListReads(
+        (principal, token, requests, timeoutMs) ->
+            upstream.forwardRead(principal, token, requests, timeoutMs));
     reader.scheduleExpiry(scheduler);
     reader.forwardReplays((requests, position) -> readUpstream(requests, position, Map.of()));
   }

@@ -49,6 +49,8 @@ final class GatewayShards implements AutoCloseable {
   private final List<NodeClient> liveClients;
   private final List<NodeClient> relayClients;
   private final List<NodeClient> readClients;
+  private final KeyClients keyRelayClients;
+  private final KeyClients keyReadClients;
   private final List<Integer> shardSet;
   private final List<GatewayShard> startedShards = new CopyOnWriteArrayList<>();
 
@@ -72,6 +74,8 @@ final class GatewayShards implements AutoCloseable {
         connectClients(nodes, length -> FrameAllocators.allocateLiveFrame(length, recentBytes));
     relayClients = connectClients(nodes, FrameAllocators.createForEvents(memory));
     readClients = connectClients(nodes, FrameAllocators.createForResults(memory));
+    keyRelayClients = createKeyClients(nodes, FrameAllocators.createForEvents(memory));
+    keyReadClients = createKeyClients(nodes, FrameAllocators.createForResults(memory));
   }
 
   /** Returns what the nodes have sent of the topology. */
@@ -131,14 +135,19 @@ final class GatewayShards implements AutoCloseable {
   private ServedShard startShard(int index, int shardCount) {
     int number = shardSet.isEmpty() ? index : shardSet.get(index);
     int clientIndex = index % liveClients.size();
-    var relays = new Relays(number, relayClients.get(clientIndex).client(), relayLimit, memory);
+    var relays =
+        new Relays(
+            number, relayClients.get(clientIndex).client(), keyRelayClients, relayLimit, memory);
     Map<String, Object> readSettings = new HashMap<>(readOverrides);
     readSettings.put("cache_bytes", Math.max(1, settings.read().cacheBytes() / shardCount));
     var shard =
         new GatewayShard(
             number,
             new Upstream(
-                readClients.get(clientIndex).client(), waitLimit, settings.read().maxWait()),
+                readClients.get(clientIndex).client(),
+                keyReadClients,
+                waitLimit,
+                settings.read().maxWait()),
             relays,
             createRecentEvents(relays, computeRecentBytes(shardCount)),
             SettingsBinder.bind(readSettings, ReadSettings.class),
@@ -153,6 +162,13 @@ final class GatewayShards implements AutoCloseable {
 
   private long computeRecentBytes(int shardCount) {
     return Math.min(settings.maxRecentBytesPerShard(), settings.recentBytes() / shardCount);
+  }
+
+  private KeyClients createKeyClients(Supplier<ClientConfig> nodes, FrameAllocator frameAllocator) {
+    var clients = new KeyClients(nodes, frameAllocator);
+    closeActions.push(clients::close);
+    scheduler.scheduleWithFixedDelay(clients::closeRevokedClients, 5, 5, TimeUnit.SECONDS);
+    return clients;
   }
 
   private List<NodeClient> connectClients(

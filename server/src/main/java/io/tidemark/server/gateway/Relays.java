@@ -14,7 +14,8 @@ import io.tidemark.server.security.Principal;
  *
  * @param limit counts those of all shards by API key
  */
-record Relays(int shard, TidemarkClient client, FairLimit limit, MemoryBudget memory) {
+record Relays(
+    int shard, TidemarkClient client, KeyClients keyClients, FairLimit limit, MemoryBudget memory) {
   /** The flow control window of each upstream subscription. */
   static final int BUFFER_BYTES = 512 << 10;
 
@@ -31,6 +32,8 @@ record Relays(int shard, TidemarkClient client, FairLimit limit, MemoryBudget me
       builder.select(request.selection());
     }
     var upstreamRequest = builder.build();
+    Principal principal = request.principal();
+    TidemarkClient source = principal.hasColumnLists() ? keyClients.getClient(principal) : client;
     if (!limit.tryAcquire(request.principal(), 1)) {
       throw TidemarkException.of(
           ErrorCode.OVERLOADED,
@@ -39,7 +42,7 @@ record Relays(int shard, TidemarkClient client, FairLimit limit, MemoryBudget me
     }
     return new UpstreamReader(
         request.from(),
-        from -> client.subscribe(upstreamRequest.restrictToShard(shard, from)),
+        from -> source.subscribe(upstreamRequest.restrictToShard(shard, from)),
         memory,
         onReadable);
   }

@@ -37,7 +37,8 @@ record SubscriberRoute(
     implements RelaySubscription.Route {
   @Override
   public boolean isLocal(StartPosition from) {
-    return from instanceof StartPosition.AfterToken after
+    return !request.principal().hasColumnLists()
+        && from instanceof StartPosition.AfterToken after
         && recentEvents.coversToken(after.token());
   }
 

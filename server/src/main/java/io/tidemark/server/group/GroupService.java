@@ -274,7 +274,10 @@ public final class GroupService implements AutoCloseable {
   }
 
   private static boolean hasHiddenTables(Principal principal, GroupRecord group) {
-    return group.tables() != null && !group.tables().stream().allMatch(principal::canReadNamed);
+    Selection selection = group.select();
+    return (group.tables() != null && !group.tables().stream().allMatch(principal::canReadNamed))
+        || (selection != null
+            && !selection.getElements().stream().allMatch(principal::canReadColumnsOf));
   }
 
   private static String getMember(GroupRequest request) {

@@ -79,6 +79,7 @@ public final class HttpServer implements AutoCloseable {
         Access.API_KEY,
         new ThrottleEndpoint(shards)::checkThrottle);
     router.addRoute(HttpMethod.POST, "/v1/wait", Access.API_KEY, reads::handleWait);
+    router.addRoute(HttpMethod.POST, "/v1/token", Access.API_KEY, reads::handleToken);
     router.addRoute(
         HttpMethod.GET,
         "/v1/events",

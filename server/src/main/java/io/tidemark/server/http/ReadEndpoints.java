@@ -16,13 +16,16 @@ import io.tidemark.server.quarantine.QuarantinedException;
 import io.tidemark.server.read.ReadService;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Handles {@code POST /v1/read} and {@code POST /v1/wait}. Thread-safe. */
+/**
+ * Handles {@code POST} of {@code /v1/read}, {@code /v1/wait} and {@code /v1/token}. Thread-safe.
+ */
 record ReadEndpoints(ShardDirectory shards, AdmissionController admission) {
   private static final int DEFAULT_TIMEOUT_MS = 5_000;
   private static final int LARGE_RESULT_BYTES = 128 << 10;
@@ -37,6 +40,10 @@ record ReadEndpoints(ShardDirectory shards, AdmissionController admission) {
 
   CompletableFuture<ApiResponse> handleWait(ApiRequest request) {
     return runHandler(request, this::answerWait);
+  }
+
+  CompletableFuture<ApiResponse> handleToken(ApiRequest request) {
+    return runHandler(request, this::answerToken);
   }
 
   /**
@@ -110,6 +117,20 @@ record ReadEndpoints(ShardDirectory shards, AdmissionController admission) {
                   generator.writeStringField("mysql_address", position.mysqlAddress());
                   generator.writeEndObject();
                 }));
+  }
+
+  private CompletableFuture<ApiResponse> answerToken(ApiRequest request) {
+    request.checkParameterNames(List.of("int64"));
+    JsonBody body = request.parseBody(List.of("shard", "timeout_ms"));
+    Integer shard = body.findInteger("shard");
+    if (shard == null) {
+      throw ApiRequest.createInvalidError("field 'shard' is missing");
+    }
+    shards.checkServing();
+    return shards
+        .getClient(request)
+        .getCurrentTokenAsync(shard, getForwardingTimeout(parseTimeout(body)))
+        .thenApply(token -> ApiResponse.ofJson(Map.of("token", token.toString())));
   }
 
   private CompletableFuture<MultiReadResult> readRows(

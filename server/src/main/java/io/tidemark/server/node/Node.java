@@ -20,6 +20,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusConfig;
+import io.tidemark.server.consensus.CurrentTokens;
 import io.tidemark.server.consensus.raft.RaftConsensus;
 import io.tidemark.server.delivery.EventPipeline;
 import io.tidemark.server.fetch.LogFetchRoutes;
@@ -279,6 +280,7 @@ public final class Node implements AutoCloseable {
                     events,
                     groups::handleRequest,
                     control.flow()::checkJobThrottle,
+                    new CurrentTokens(consensus, self.shard()),
                     self.getMysqlAddress().toString())),
             /* gainsShards= */ false,
             memory,

@@ -55,6 +55,16 @@ public final class GatedReads implements TokenReads, AutoCloseable {
   @Override
   public CompletableFuture<MultiReadResult> read(
       Principal principal, Token token, List<ReadRequest> requests, long timeoutMs) {
+    return principal.hasColumnLists()
+        ? reader
+            .columnListPolicy
+            .apply(this::readWholeRows)
+            .read(principal, token, requests, timeoutMs)
+        : readWholeRows(principal, token, requests, timeoutMs);
+  }
+
+  private CompletableFuture<MultiReadResult> readWholeRows(
+      Principal principal, Token token, List<ReadRequest> requests, long timeoutMs) {
     CompletableFuture<MultiReadResult> result = new CompletableFuture<>();
     GatedRequest.Read request =
         new GatedRequest.Read(principal, token.position(), timeoutMs, requests) {

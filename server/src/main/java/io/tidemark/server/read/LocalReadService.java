@@ -104,6 +104,7 @@ public final class LocalReadService implements ReadService, AutoCloseable {
         copy.log().createLookup(RowCache.countIndexedChanges(settings.cacheBytes())),
         replayExecutor,
         replayThreadCount);
+    reader.columnListPolicy = wholeRows -> new ColumnListReads(copy.log(), wholeRows, memory);
     reader.scheduleExpiry(executor);
     reads =
         new GatedReads(

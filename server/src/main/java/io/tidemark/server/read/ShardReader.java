@@ -28,6 +28,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,14 @@ public final class ShardReader {
   final QueryScheduler scheduler;
   final ReadMetrics metrics;
   final QuarantineGate quarantineGate;
+
+  /**
+   * Wraps the reads of whole rows for API keys with column lists. Set before the reader is shared.
+   */
+  UnaryOperator<TokenReads> columnListPolicy =
+      wholeRows -> {
+        throw new IllegalStateException("this copy cannot enforce column lists");
+      };
 
   /** Set before the reader is shared. Without it, queries answer the misses of replays. */
   @Nullable ReplayScheduler replays;
@@ -105,6 +114,13 @@ public final class ShardReader {
   public void forwardReplays(NodeReader node) {
     replays =
         new ReplayScheduler(new ForwardingReplayLoader(cache, node), settings.queryConcurrency());
+  }
+
+  /**
+   * Sends the reads of keys with column lists to {@code node}. Call it before the reader is shared.
+   */
+  public void forwardColumnListReads(TokenReads node) {
+    columnListPolicy = wholeRows -> node;
   }
 
   /** Enforces {@code max_cache_age} until {@code timer} is shut down. */

@@ -76,6 +76,15 @@ public final class ApiKeys {
     // Read before the lookup, so that a key that arrives in between is not rejected.
     boolean isComplete = areServiceKeysComplete.getAsBoolean();
     Principal principal = servicePrincipals.get(hash);
+    if (principal == null && !revokedHashes.contains(hash)) {
+      hash = hashColumnListKey(key);
+      principal = servicePrincipals.get(hash);
+      if (principal != null) {
+        principal.setPresentedKey(key);
+        // An earlier release copies a record without its grant tokens.
+        return principal.hasColumnLists() ? principal : null;
+      }
+    }
     if (principal == null && !isComplete && !revokedHashes.contains(hash)) {
       throw TidemarkException.of(
           ErrorCode.UNAVAILABLE,
@@ -151,10 +160,22 @@ public final class ApiKeys {
 
   /** Returns the SHA-256 hash of {@code key} in hexadecimal. Random keys need no salt. */
   public static String hashKey(String key) {
+    return hashWithPrefix(new byte[0], key);
+  }
+
+  /**
+   * Returns the stored hash of a key with column lists. No UTF-8 text starts with its prefix, so a
+   * node or gateway that cannot enforce the lists finds no key with this hash.
+   */
+  public static String hashColumnListKey(String key) {
+    return hashWithPrefix(new byte[] {(byte) 0xFF}, key);
+  }
+
+  private static String hashWithPrefix(byte[] prefix, String key) {
     try {
-      return HexFormat.of()
-          .formatHex(
-              MessageDigest.getInstance("SHA-256").digest(key.getBytes(StandardCharsets.UTF_8)));
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(prefix);
+      return HexFormat.of().formatHex(digest.digest(key.getBytes(StandardCharsets.UTF_8)));
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("this JVM has no SHA-256", e);
     }

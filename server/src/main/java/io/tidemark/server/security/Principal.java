@@ -2,10 +2,15 @@ package io.tidemark.server.security;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeStatus;
+import io.tidemark.protocol.TableSelection;
 import io.tidemark.protocol.TidemarkException;
+import io.tidemark.protocol.TokenSet;
 import io.tidemark.protocol.row.TableName;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,24 +34,36 @@ public final class Principal {
   private final boolean canReadAllTables;
   private final Set<String> databases = new HashSet<>();
   private final Set<TableName> tables = new HashSet<>();
+  private final Map<TableName, ColumnList> columnListsByTable = new HashMap<>();
+  private final TokenSet grantTokens;
   private final BooleanSupplier isKeyCurrent;
+  private volatile @Nullable String presentedKey;
   private volatile boolean isRevoked;
   private volatile KeyQuota quota = KeyQuota.UNLIMITED;
 
   /** Creates a principal; each table pattern is {@code *}, {@code db.*} or {@code db.table}. */
   public Principal(String name, List<String> tablePatterns, boolean isAdmin) {
-    this(name, tablePatterns, isAdmin, () -> true);
+    this(name, tablePatterns, TokenSet.EMPTY, isAdmin, () -> true);
   }
 
   /** Creates a principal that is suspended while {@code isKeyCurrent} is false. */
   Principal(
-      String name, List<String> tablePatterns, boolean isAdmin, BooleanSupplier isKeyCurrent) {
+      String name,
+      List<String> tablePatterns,
+      TokenSet grantTokens,
+      boolean isAdmin,
+      BooleanSupplier isKeyCurrent) {
+    this.grantTokens = grantTokens;
     this.isKeyCurrent = isKeyCurrent;
     this.name = name;
     this.isAdmin = isAdmin;
     this.canReadAllTables = tablePatterns.contains(ALL_TABLES);
     for (String pattern : tablePatterns) {
-      if (!pattern.equals(ALL_TABLES)) {
+      ColumnList list = grantTokens.equals(TokenSet.EMPTY) ? null : ColumnList.parse(pattern);
+      if (list != null) {
+        tables.add(list.table());
+        columnListsByTable.put(list.table(), list);
+      } else if (!pattern.equals(ALL_TABLES)) {
         TableName table = TableName.parse(pattern);
         if (table.table().equals(ALL_TABLES)) {
           databases.add(table.database());
@@ -86,6 +103,40 @@ public final class Principal {
   /** Returns whether reads and events of {@code table} are allowed. */
   public boolean canRead(TableName table) {
     return canReadAllTables || tables.contains(table) || databases.contains(table.database());
+  }
+
+  /** Returns whether the key's reads and events need a {@link ColumnGuard}. */
+  public boolean hasColumnLists() {
+    return !columnListsByTable.isEmpty();
+  }
+
+  /** Returns false only if {@code table} has a column list without {@code column}. */
+  public boolean canReadColumn(TableName table, String column) {
+    ColumnList list = findColumnList(table);
+    return list == null || list.hasColumn(column);
+  }
+
+  /** Returns whether {@link #canReadColumn} holds for every column that {@code selection} names. */
+  public boolean canReadColumnsOf(TableSelection selection) {
+    return selection.listNamedColumns().stream()
+        .allMatch(name -> canReadColumn(selection.getTable(), name));
+  }
+
+  @Nullable ColumnList findColumnList(TableName table) {
+    return columnListsByTable.get(table);
+  }
+
+  TokenSet getGrantTokens() {
+    return grantTokens;
+  }
+
+  /** Returns the secret of an authenticated key with column lists, which a gateway passes on. */
+  public String getPresentedKey() {
+    return Objects.requireNonNull(presentedKey);
+  }
+
+  void setPresentedKey(String key) {
+    presentedKey = key;
   }
 
   /** Like {@link #canRead}, for any text; false unless it is a table name or all are allowed. */

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.server.security.ColumnGuard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,11 +27,18 @@ record SelectedRows(List<ChangeEvent> events, List<Segment> segments) {
   /** The events up to {@code endIndex}, exclusive, and the state after them. */
   record Segment(int endIndex, ScanState endState) {}
 
-  /** Applies {@code selection}, or throws if it does not fit the chunk's table. */
-  static SelectedRows of(RowChunk chunk, @Nullable Selection selection, Token token) {
+  /**
+   * Applies {@code selection} and {@code guard}, or throws if one does not fit the chunk's table.
+   */
+  static SelectedRows of(
+      RowChunk chunk, @Nullable Selection selection, @Nullable ColumnGuard guard, Token token) {
     List<Row> rows = chunk.rows();
-    BoundSelection bound =
-        selection == null || rows.isEmpty() ? null : selection.bindTo(rows.get(0).getSchema());
+    BoundSelection bound = null;
+    if (!rows.isEmpty() && guard != null) {
+      bound = guard.bindSelection(selection, rows.get(0).getSchema());
+    } else if (!rows.isEmpty() && selection != null) {
+      bound = selection.bindTo(rows.get(0).getSchema());
+    }
     TransactionInfo transaction = TransactionInfo.forSnapshot(System.currentTimeMillis());
     List<ChangeEvent> events = new ArrayList<>(rows.size());
     List<Segment> segments = new ArrayList<>();

@@ -8,6 +8,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.row.TableSchema;
 import io.tidemark.protocol.snapshot.ScanState;
 import io.tidemark.protocol.snapshot.TableCursor;
 import io.tidemark.server.log.Lineage;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotScanner {
   private final LogWindows windows;
   private final Predicate<TableName> tableFilter;
+
+  /** Throws if a table with this schema may not be scanned. */
+  private final Consumer<TableSchema> schemaCheck;
+
   private final KeyedTableScanner keyedScanner;
   private final KeylessTableScanner keylessScanner;
   private final KeyRemovals keyRemovals;
@@ -52,12 +58,14 @@ final class SnapshotScanner {
   SnapshotScanner(
       LogWindows windows,
       Predicate<TableName> tableFilter,
+      Consumer<TableSchema> schemaCheck,
       long selectionHash,
       ScanState state,
       Token startToken,
       long keylessRangeBytes) {
     this.windows = windows;
     this.tableFilter = tableFilter;
+    this.schemaCheck = schemaCheck;
     this.keyedScanner = new KeyedTableScanner(windows);
     this.keylessScanner = new KeylessTableScanner(windows, keylessRangeBytes);
     this.state = state;
@@ -264,6 +272,7 @@ final class SnapshotScanner {
     if (description == null) {
       return new RowChunk(position, List.of(), startState, startState.completeTable());
     }
+    schemaCheck.accept(description.getSchema());
     if (description.getSchema().hasPrimaryKey()) {
       List<String> keyNames = description.getSchema().getPrimaryKeyNames();
       if (currentTableChanges.stream().anyMatch(statement -> statement.mayReplaceKey(keyNames))) {

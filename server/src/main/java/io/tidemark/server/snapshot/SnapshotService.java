@@ -11,6 +11,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.snapshot.ScanState;
+import io.tidemark.protocol.snapshot.TableCursor;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.delivery.BatchEncoder;
 import io.tidemark.server.delivery.EncodedBatch;
@@ -32,6 +33,7 @@ import io.tidemark.server.quarantine.QuarantineState;
 import io.tidemark.server.quarantine.QuarantinedException;
 import io.tidemark.server.read.QueryPools;
 import io.tidemark.server.read.RowSizeGuard;
+import io.tidemark.server.security.ColumnGuard;
 import io.tidemark.server.snapshot.SnapshotReader.EncodedChunk;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.UncheckedIOException;
@@ -140,10 +142,12 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
       selectionHash = ScanState.hashSelection(request.principal().getTablePatterns());
       state = isSubset ? state.withSelection(selectionHash) : state;
     }
+    ColumnGuard guard = ColumnGuard.create(request.principal(), log, startToken.shard());
     var scanner =
         new SnapshotScanner(
             new LogWindows(log, watermarks),
             tableFilter,
+            guard == null ? schema -> {} : guard::bindTo,
             selectionHash,
             state,
             startToken,
@@ -260,13 +264,25 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
     return TidemarkException.of(ErrorCode.UNAVAILABLE, "cannot read the snapshot's rows: " + cause);
   }
 
+  /** A chunk without rows can still advance the cursor, which holds keys. */
+  private static void checkColumnLists(ColumnGuard guard, RowChunk chunk) {
+    TableCursor cursor = chunk.startState().current();
+    if (cursor != null && (!chunk.rows().isEmpty() || cursor.rangeStart() != null)) {
+      guard.checkPosition(cursor.table(), chunk.position());
+    }
+  }
+
   private EncodedChunk encodeChunk(RowChunk chunk, Scan scan) {
     Token token =
         Token.endOf(
             log.getLineage().getHistoryId(chunk.position()),
             scan.startToken.shard(),
             chunk.position());
-    SelectedRows selected = SelectedRows.of(chunk, scan.request.selection(), token);
+    ColumnGuard guard = ColumnGuard.create(scan.request.principal(), log, token.shard());
+    if (guard != null) {
+      checkColumnLists(guard, chunk);
+    }
+    SelectedRows selected = SelectedRows.of(chunk, scan.request.selection(), guard, token);
     EncodedBatch rows = BatchEncoder.encode(selected.events(), token, scan.request.format());
     // max_snapshots bounds the smaller chunks.
     List<byte[]> countedArrays = rows.isLarge() ? rows.getArrays() : List.of();

@@ -107,6 +107,12 @@ class BinaryServerTest {
   /** Stands in for a gateway's node whose history is two after the token's, and accepts it. */
   private static final class UpstreamWaits implements ServedShard.WaitHandler {
     @Override
+    public CompletableFuture<Message.WaitResult> getCurrentToken(
+        Principal principal, Message.GetCurrentToken request) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Message.WaitResult> awaitToken(
         Principal principal, Message.WaitForToken request) {
       Token visible = Token.endOf(request.token().historyId() + 2, 0, request.token().position());

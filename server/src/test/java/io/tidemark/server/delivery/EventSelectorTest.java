@@ -218,6 +218,7 @@ class EventSelectorTest {
   private EventSelector createSelector(TableSelection table) {
     return new EventSelector(
         Selection.of(table),
+        /* guard= */ null,
         EventFormat.forCompact(false),
         EventSelectorTest::isOrders,
         indexes,

@@ -43,7 +43,7 @@ class SelectedRowsTest {
           IntStream.range(0, 16).mapToObj(id -> Row.of(schema, id, random.nextInt(2))).toList();
       var chunk = new RowChunk(1, rows, start, start);
 
-      SelectedRows selected = SelectedRows.of(chunk, selection, TOKEN);
+      SelectedRows selected = SelectedRows.of(chunk, selection, /* guard= */ null, TOKEN);
 
       assertThat(selected.events())
           .extracting(ChangeEvent::after)

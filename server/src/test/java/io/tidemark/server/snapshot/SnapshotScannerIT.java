@@ -181,6 +181,7 @@ class SnapshotScannerIT {
   }
 
   private static SnapshotScanner createScanner(LogWindows windows, ScanState state) {
-    return new SnapshotScanner(windows, table -> true, 0, state, Token.endOf(1, 0, 0), 1 << 20);
+    return new SnapshotScanner(
+        windows, table -> true, schema -> {}, 0, state, Token.endOf(1, 0, 0), 1 << 20);
   }
 }

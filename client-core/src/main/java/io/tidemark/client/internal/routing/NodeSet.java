@@ -107,6 +107,10 @@ final class NodeSet {
     nodeRouters = routers;
   }
 
+  boolean hasGateways() {
+    return pool.hasGateways();
+  }
+
   boolean hasNodeFallback() {
     return nodeRouters != null;
   }

@@ -207,6 +207,26 @@ public interface Request<T> {
     }
   }
 
+  /** Gets a token that the leader's quorum confirms. A gateway forwards it, as it does a wait. */
+  record CurrentToken(int shard) implements Wait {
+    @Override
+    public Message createMessage(int id, int timeoutMs) {
+      return new Message.GetCurrentToken(id, shard, timeoutMs);
+    }
+
+    @Override
+    public void writeTo(Connection connection, int id, int timeoutMs) {
+      if (connection.requireCapability(id, Capability.CURRENT_TOKENS)) {
+        connection.sendMessage(createMessage(id, timeoutMs));
+      }
+    }
+
+    @Override
+    public boolean requiresPrimary() {
+      return true;
+    }
+  }
+
   /**
    * Finds the token of a commit. Writers need it whatever the replicas' lag, and it runs no query.
    */

@@ -309,7 +309,7 @@ final class RequestDispatcher {
 
     private int selectNode() {
       NodeSelector selector = nodes.getSelector();
-      if (request.requiresPrimary()) {
+      if (request.requiresPrimary() && !nodes.hasGateways()) {
         return retryState.selectPrimary(selector, inFlightMask);
       }
       boolean prefersSecondNode = nodes.isLedBySecondNode(shard);

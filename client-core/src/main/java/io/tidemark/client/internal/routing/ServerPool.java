@@ -96,6 +96,12 @@ final class ServerPool {
     return assignedMask;
   }
 
+  /** Returns whether the assigned servers are gateways. */
+  boolean hasGateways() {
+    return Arrays.stream(assigned)
+        .anyMatch(member -> member != null && member.server.kind() == Server.Kind.GATEWAY);
+  }
+
   Member getMember(int node) {
     return Objects.requireNonNull(assigned[node]);
   }

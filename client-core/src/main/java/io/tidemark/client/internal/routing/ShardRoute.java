@@ -133,8 +133,9 @@ final class ShardRoute {
 
   /** A gateway only forwards a wait, and a client that has discovered it can reach the nodes. */
   private boolean isForNodes(Request<?> request) {
-    return request.requiresPrimary()
-        || (request instanceof Request.Wait && (mode == Mode.DISCOVERED || mode == Mode.UNKNOWN));
+    return request instanceof Request.Wait
+        ? mode == Mode.DISCOVERED || mode == Mode.UNKNOWN
+        : request.requiresPrimary();
   }
 
   /**
