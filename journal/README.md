@@ -25,6 +25,8 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Compact frames](decisions/compact-frames.md)
 - [The cost of a read-back on gateways and consumers](decisions/hot-path.md)
 - [Row filters and column selection](decisions/selections.md)
+- [Column lists on API keys](decisions/column-lists.md)
+- [Current tokens](decisions/current-tokens.md)
 - [Choosing a replica, and hedged reads](decisions/client-routing.md)
 - [Gateway pools](decisions/gateway-pools.md)
 - [Routing by measured delay](decisions/routing-by-delay.md)

@@ -13,6 +13,8 @@ from pathlib import Path
 
 from tidemark import (
     Client, Event, GroupConsumer, KeyRead, ShardFailedError, Subscription, TidemarkError, WhereRead,
+    format_tokens,
+    parse_tokens,
 )
 
 TIDEMARK = Path(__file__).parents[2] / "bin" / "tidemark"
@@ -69,12 +71,13 @@ class ClusterTest(unittest.TestCase):
     def test_current_token_passes_through_a_header_and_covers_a_write(self) -> None:
         self.insert_rows(1, range(7, 8))
         token = self.client.get_current_token(1)
-        tokens = tidemark.parse_tokens(tidemark.format_tokens({1: token}) + ", 1=t1.0")
+        tokens = parse_tokens(format_tokens({1: token}) + ", 1=t1.0")
 
         self.assertEqual({1: token}, tokens)
-        self.assertEqual([{"id": 7}], self.client.read(1, tokens[1], self.table, [{"id": 7}]).rows)
+        result = self.client.read_related(1, tokens[1], KeyRead(self.table, [{"id": 7}]))
+        self.assertEqual([[{"id": 7}]], result.rows)
         with self.assertRaises(ValueError):
-            tidemark.parse_tokens(token)
+            parse_tokens(token)
 
     def test_throttle_check_admits_jobs_on_an_idle_shard(self) -> None:
         wait_until(lambda: self.client.check_throttle(1) is None)

@@ -62,8 +62,3 @@ matches: connections, heartbeats, probes and empty polls. That part hardly depen
 - 100 distinct projections of every event took 0.66 to 0.70 cores against 0.42 to 0.48.
 - A replay of 400,000 events took 0.8 and 1.0 s whole, 1.5 and 1.7 s for one tenant, and 1.4 and 1.7 s for one column, because the I/O thread decodes each batch again.
   A snapshot of 456,000 rows took 2.9 and 3.1 s whole, and 2.2 and 2.4 s for one tenant: the `where` is not part of the scan's SQL.
-
-## Column lists on API keys
-
-Not built. `EventSelector.bindTo`, `SelectedRows.of` and `ProjectedRows` are the three places where rows get their columns, so a key's list can be an implied `columns`
-there, and a bound on `where` and `changed`. Still open are cascades, DDL text, cursors, a read's `where`, error messages, `/v1/tables`, renames, and a stored form that older servers reject.

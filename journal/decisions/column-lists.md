@@ -1,0 +1,27 @@
+# Column lists on API keys
+
+## Problem
+
+Every key for `orders` received emails and addresses. A list of names is not enough: one `ALTER TABLE` can swap the names of a listed and a hidden column.
+
+## Design
+
+Only the chosen options were built; the others were rejected by a counterexample.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What a name means | The table's definition at the creation. Two columns of one type can swap names and positions, and two tables with equal definitions can swap names | The key stores each shard's current token. Rows at position P are refused if the `ConversionSummary` has a reassignment between that token and P, in either direction (`ColumnGuard`) |
+| Filters | Checking the rows that pass. Which row ends the stream would reveal a match | A refused row ends the stream whether or not it matches. Selections bind to the projected schema first, so a hidden column is an unknown one |
+| Reads | Projecting inside the cached path, `SharedResults` and `SharedMisses`, each of which could miss a case | Such a key enters none of them. Every read passes `GatedReads`, and so `ColumnListReads` |
+| Errors of reads | Editing messages | After a final error the schemas are read, and a refusal of the table replaces the error, which could name a new primary key |
+| Gateways | A verdict per key and table, fetched from a node after each DDL. A miss can return rows from beyond the gateway's stream, so reads would fail until it is refreshed | The gateway passes requests on with the caller's key. Such keys lose the fan-out, and only nodes enforce lists |
+| Older servers | A new field, which they ignore, or a pattern that matches no table, which gives an empty stream without an error | The stored hash has a prefix that no UTF-8 key has, so they find no key |
+| DDL text | Searching it for hidden names, which include former and future ones | Always withheld |
+| `shop.*` beside a list | The list wins. A rename within the database would reveal the table | Refused at creation. For the key's other tables, renames are traced back to listed ones |
+
+## Open
+
+- A statement whose conversions are unknown, such as a rename of over 2,000 tables, is not noticed: the summary does not tell it from `DROP TABLE`.
+- `DROP DATABASE` has no entry in the summary, so a table that is created again under a listed name keeps the grant.
+- A group's cursor from a revoked key can hold values of a primary key that DDL has moved to a hidden column.
+- No command renews a grant and keeps the secret.
