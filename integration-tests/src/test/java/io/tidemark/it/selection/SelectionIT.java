@@ -451,19 +451,11 @@ class SelectionIT extends SelectionFixture {
 
     String selection = "[{\"table\":\"shop.labels\",\"where\":{\"status\":\"PAID\"}}]";
     for (int index = 0; index < 2; index++) {
-      try (Subscription stream = subscribe(index, selection, start)) {
-        List<Operation> operations = new ArrayList<>();
-        assertThatThrownBy(
-                () -> {
-                  EventBatch batch;
-                  do {
-                    batch = stream.pollBatch(TestCluster.TIMEOUT);
-                    batch.events().forEach(event -> operations.add(event.operation()));
-                  } while (end.isAfter(batch.resumeToken()));
-                })
-            .hasMessageContaining("column 'status': expected one of [paid], got 'PAID'");
-        assertThat(operations).containsExactly(Operation.CREATE, Operation.DDL);
-      }
+      List<JsonNode> events = new ArrayList<>();
+      Subscription stream = subscribe(index, selection, start);
+      assertThatThrownBy(() -> readJsonUntil(stream, end, events))
+          .hasMessageContaining("column 'status': expected one of [paid], got 'PAID'");
+      assertThat(events).extracting(event -> event.path("op").asText()).containsExactly("c", "ddl");
     }
   }
 
@@ -472,26 +464,20 @@ class SelectionIT extends SelectionFixture {
     cluster.executeSql(
         0,
         "CREATE TABLE shop.flags (id INT PRIMARY KEY, status ENUM('PAID', 'it''s', 'a\\\\b', 'é'),"
-            + " icon ENUM('😀'), tags SET('a', 'b', 'c'))");
+            + " c ENUM('😀'), tags SET('a', 'b', 'c'))");
     StartPosition start = StartPosition.after(cluster.getCommitToken(client, 0));
-    cluster.executeSql(
-        0, "INSERT shop.flags VALUES (1, 2, 1, 'c,a'), (2, 3, 1, ''), (3, 4, 1, 'b')");
+    cluster.executeSql(0, "INSERT shop.flags VALUES (1,2,1,'c,a'), (2,3,1,''), (3,4,1,'b')");
     Token end = cluster.getCommitToken(client, 0);
 
-    TableSelection table = TableSelection.of("shop.flags");
-    TableSelection valid =
-        table.where("status", "it's", "a\\b", "é").where("icon", "😀").where("tags", "a,c", "");
+    var table = TableSelection.of("shop.flags");
+    var valid =
+        table.where("status", "it's", "a\\b", "é").where("tags", "a,c", "").where("c", "😀");
     for (int index = 0; index < 2; index++) {
       Selection.of(valid).bindTo(selectClient(index).describeTable(0, table.getTable()).join());
-      assertThat(readJsonUntil(subscribe(index, Selection.of(valid).toString(), start), end))
-          .hasSize(2);
-      for (TableSelection invalid :
-          List.of(table.where("status", "PAYED"), table.where("tags", "c,a"))) {
-        try (Subscription stream =
-            subscribe(index, Selection.of(invalid).toString(), StartPosition.latest())) {
-          assertThatThrownBy(() -> stream.pollBatch(TestCluster.TIMEOUT))
-              .hasMessageContaining("invalid value for");
-        }
+      assertThat(readJsonUntil(subscribe(index, "[" + valid + "]", start), end)).hasSize(2);
+      for (var invalid : List.of(table.where("status", "PAYED"), table.where("tags", "c,a"))) {
+        var stream = subscribe(index, Selection.of(invalid).toString(), StartPosition.latest());
+        assertThatThrownBy(() -> readJsonUntil(stream, end)).hasMessageContaining("invalid value");
       }
     }
   }
