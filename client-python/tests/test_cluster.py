@@ -13,8 +13,7 @@ from pathlib import Path
 
 from tidemark import (
     Client, Event, GroupConsumer, KeyRead, ShardFailedError, Subscription, TidemarkError, WhereRead,
-    format_tokens,
-    parse_tokens,
+    format_tokens, parse_tokens,
 )
 
 TIDEMARK = Path(__file__).parents[2] / "bin" / "tidemark"
@@ -75,7 +74,7 @@ class ClusterTest(unittest.TestCase):
 
         self.assertEqual({1: token}, tokens)
         result = self.client.read_related(1, tokens[1], KeyRead(self.table, [{"id": 7}]))
-        self.assertEqual([[{"id": 7}]], result.rows)
+        self.assertEqual([[{"id": 7}]], result.results)
         with self.assertRaises(ValueError):
             parse_tokens(token)
 

@@ -21,7 +21,7 @@ Only the chosen options were built; the others were rejected by a counterexample
 
 ## Open
 
-- A statement whose conversions are unknown, such as a rename of over 2,000 tables, is not noticed: the summary does not tell it from `DROP TABLE`.
+- A statement whose conversions are unknown, such as a rename of over 1,000 tables, is not noticed: the summary does not tell it from `DROP TABLE`.
 - `DROP DATABASE` has no entry in the summary, so a table that is created again under a listed name keeps the grant.
 - A group's cursor from a revoked key can hold values of a primary key that DDL has moved to a hidden column.
 - No command renews a grant and keeps the secret.

@@ -105,6 +105,14 @@ public record ServiceKeyList(
             .toList());
   }
 
+  ServiceKeyList withoutColumnListKeys() {
+    return new ServiceKeyList(
+        keys.stream().filter(key -> key.grantTokens() == null).toList(),
+        revokedHashes,
+        accounts,
+        quotas);
+  }
+
   /** Returns the quota of {@code keyId}, or {@link KeyQuota#UNLIMITED}. */
   public KeyQuota findQuota(String keyId) {
     return quotas.stream()

@@ -6,6 +6,7 @@ import io.tidemark.mysql.control.ServiceAccount;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
 import java.io.IOException;
@@ -111,8 +112,13 @@ public final class ServiceKeySynchronizer implements AutoCloseable {
     if (remoteList == null) {
       return true;
     }
+    // An earlier release would store a key without its column lists, and never copy it again.
+    ServiceKeyList storableList =
+        consensus.isEnabled(NodeCapability.LOG_FORMAT_3)
+            ? remoteList
+            : remoteList.withoutColumnListKeys();
     try {
-      commitChanges(shard, remoteList);
+      commitChanges(shard, storableList);
     } catch (ExecutionException | TimeoutException e) {
       LOGGER.debug("Cannot commit the API keys of shard {}", shard, e);
     } catch (InterruptedException e) {
@@ -123,7 +129,7 @@ public final class ServiceKeySynchronizer implements AutoCloseable {
       mergedShards.add(shard);
       return true;
     }
-    return false;
+    return store.getKeyList().selectChanges(storableList).equals(ServiceKeyList.EMPTY);
   }
 
   private void commitChanges(int shard, ServiceKeyList remoteList)
