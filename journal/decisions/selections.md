@@ -31,6 +31,10 @@ So bytes have their own form, `{"base64": ...}`, and any server can refuse the m
 **Large rows.** Projections were copied outside the memory budget: 24 HTTP subscribers with one list of columns and a row of 30 MB ended a gateway with a heap of 512 MiB.
 The copies of events and reads now pass `LargeRowAdmission`. Sharing them among subscribers, and admitting those of snapshots, is not built.
 
+**Labels.** A misspelled or respelled `ENUM` label matched nothing, without an error. Matching by collation would not find a misspelling, and labels inside the schema's bytes would change
+fingerprints that released clients compute. So they are a hint beside the schema, from the table map or the dictionary, and `bindTo` refuses any other value. A frame has one schema per fingerprint,
+so a delivery ends before rows whose labels differ. The dictionary shows `?` for characters outside utf8mb3; such a column is checked only at its first event.
+
 **Zeros.** Values compare by their encoding, so `0` omitted rows with a stored `-0`, as `ROUND(-0.2e0)` gives. A floating-point zero now stands for both.
 
 ## Measurements

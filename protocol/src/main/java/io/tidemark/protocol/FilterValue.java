@@ -2,6 +2,7 @@ package io.tidemark.protocol;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnLabels;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.ValueKind;
 import java.math.BigDecimal;
@@ -47,7 +48,7 @@ record FilterValue(@Nullable Object value) implements Comparable<FilterValue> {
   }
 
   /** Returns the encodings that rows have for this value, or throws IllegalArgumentException. */
-  List<Key> encodeFor(Column column) {
+  List<Key> encodeFor(Column column, ColumnLabels labels) {
     ValueKind kind = column.type().getValueKind();
     if (value != null && (kind == ValueKind.BYTES) != (value instanceof Bytes)) {
       throw createError(
@@ -64,6 +65,8 @@ record FilterValue(@Nullable Object value) implements Comparable<FilterValue> {
       converted = toString(); // The range of a DOUBLE exceeds that of a DECIMAL.
     } else if (value instanceof Bytes bytes) {
       converted = Base64.getDecoder().decode(bytes.base64());
+    } else if (value instanceof String text) {
+      labels.checkValue(column, text);
     }
     Key encoded = encodeValue(column, converted);
     if (column.type().isFloatingPoint()) {

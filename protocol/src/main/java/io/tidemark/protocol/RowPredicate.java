@@ -49,7 +49,9 @@ public final class RowPredicate {
           int index = schema.getColumnIndex(name);
           Set<Key> encodedValues =
               values.stream()
-                  .flatMap(value -> value.encodeFor(schema.getColumn(index)).stream())
+                  .flatMap(
+                      value ->
+                          value.encodeFor(schema.getColumn(index), schema.getLabels()).stream())
                   .collect(Collectors.toUnmodifiableSet());
           conditions.add(
               new Condition(index, encodedValues, Condition.computeValueMask(encodedValues)));

@@ -144,7 +144,7 @@ class SelectionTest {
 
     var received =
         (Message.Schema)
-            MessageCodec.readMessage(encodeMessage(new Message.Schema(projected, true)));
+            MessageCodec.readMessage(encodeMessage(new Message.Schema(projected, true, false)));
     assertThat(received.schema()).isEqualTo(projected).isNotEqualTo(schema);
     assertThat(received.schema().getPrimaryKeyNames()).containsExactly("id");
     assertThat(received.schema().getColumns()).extracting(Column::name).containsExactly("v");

@@ -162,7 +162,12 @@ abstract class SelectionFixture {
   /** Reads until the stream has passed {@code end}, and closes it. */
   static List<JsonNode> readJsonUntil(Subscription subscription, Token end)
       throws InterruptedException {
-    List<JsonNode> events = new ArrayList<>();
+    return readJsonUntil(subscription, end, new ArrayList<>());
+  }
+
+  /** Adds to {@code events}, which so has those before a failure. */
+  static List<JsonNode> readJsonUntil(Subscription subscription, Token end, List<JsonNode> events)
+      throws InterruptedException {
     try (subscription) {
       EventBatch batch;
       do {

@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs consumers with selections on one shard, directly and through a gateway with TLS. */
 @Timeout(300)
@@ -437,22 +436,6 @@ class SelectionIT extends SelectionFixture {
       }
       assertThatThrownBy(lines::readEvent).hasMessageContaining("column 'tenant'");
     }
-  }
-
-  @Test
-  @ExpectedToFail(value = "a schema has no ENUM labels", withExceptions = AssertionError.class)
-  void streamFailsAfterDdlThatRespellsASelectedEnumLabel() throws Exception {
-    cluster.executeSql(0, "CREATE TABLE shop.labels (id INT PRIMARY KEY, status ENUM('PAID'))");
-    StartPosition start = StartPosition.after(cluster.getCommitToken(client, 0));
-    cluster.executeSql(
-        0,
-        "ALTER TABLE shop.labels MODIFY status ENUM('paid')",
-        "INSERT shop.labels VALUES (1, 1)");
-    Token end = cluster.getCommitToken(client, 0);
-
-    String selection = "[{\"table\":\"shop.labels\",\"where\":{\"status\":\"PAID\"}}]";
-    Subscription stream = subscribe(0, selection, start);
-    assertThatThrownBy(() -> readJsonUntil(stream, end)).hasMessageContaining("column 'status'");
   }
 
   @Test

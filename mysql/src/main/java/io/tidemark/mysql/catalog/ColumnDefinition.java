@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.mysql.charset.CharacterSet;
 import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnLabels;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
 import java.sql.Connection;
@@ -109,6 +110,25 @@ public record ColumnDefinition(
       }
     }
     throw new SQLTransientException("column '" + name + "' was changed by concurrent DDL");
+  }
+
+  /**
+   * Returns the labels of the ENUM and SET columns whose type shows them exactly. The dictionary
+   * has {@code ?} for a character outside utf8mb3, and can have hexadecimal digits for binary
+   * labels.
+   */
+  public static ColumnLabels collectLabels(List<ColumnDefinition> definitions) {
+    Map<String, List<String>> labelsByColumn = new HashMap<>();
+    for (ColumnDefinition definition : definitions) {
+      ColumnType type = definition.column.type();
+      if ((type == ColumnType.ENUM || type == ColumnType.SET)
+          && definition.characterSet != CharacterSet.BINARY
+          && !definition.sqlType.contains("?")) {
+        labelsByColumn.put(
+            definition.column.name(), ColumnSignature.parseLabels(definition.sqlType));
+      }
+    }
+    return new ColumnLabels(labelsByColumn);
   }
 
   private static Column readColumn(ResultSet result) throws SQLException {

@@ -84,7 +84,7 @@ public record ColumnSignature(
     labels.forEach(writer::writeString);
   }
 
-  private static List<String> parseLabels(String sqlType) {
+  static List<String> parseLabels(String sqlType) {
     List<String> labels = new ArrayList<>();
     for (var tokens = new SqlTokenizer(sqlType, 0); !tokens.isAtEnd(); tokens.skipToken()) {
       if (tokens.peekKeyword().isEmpty()) {

@@ -77,10 +77,11 @@ final class TableDescriber {
             .toList();
     TableSchema schema =
         new TableSchema(
-            table,
-            columns.stream().map(ColumnDefinition::column).toList(),
-            primaryIndex.columns().stream().map(columns::indexOf).toList(),
-            Collation.areCommon(keyCollations));
+                table,
+                columns.stream().map(ColumnDefinition::column).toList(),
+                primaryIndex.columns().stream().map(columns::indexOf).toList(),
+                Collation.areCommon(keyCollations))
+            .withLabels(ColumnDefinition.collectLabels(columns));
     CachePolicy cachePolicy =
         CachePolicy.of(schema, index -> Collation.fromSqlName(columns.get(index).collation()))
             .withCascadeColumns(CascadeColumnReader.readColumns(connection, table));

@@ -42,8 +42,7 @@ public final class Projection {
     int slot = (31 * source.hashCode() + names.hashCode()) & (CACHE.length - 1);
     Projection cached = CACHE[slot];
     if (cached == null
-        || cached.source.getFingerprint() != source.getFingerprint()
-        || cached.source.hasCommonKeyCollations() != source.hasCommonKeyCollations()
+        || cached.source.getFingerprintWithHints() != source.getFingerprintWithHints()
         || !cached.names.equals(names)) {
       cached = new Projection(source, names);
       CACHE[slot] = cached;

@@ -27,6 +27,8 @@ public final class TableSchema {
   private final byte[] encoded;
   private final long fingerprint;
   private final boolean hasCommonKeyCollations;
+  private final ColumnLabels labels;
+  private final long labelHash;
 
   /**
    * Creates a schema.
@@ -48,7 +50,8 @@ public final class TableSchema {
         columns,
         primaryKeyIndexes,
         findKeyColumns(columns, primaryKeyIndexes),
-        hasCommonKeyCollations);
+        hasCommonKeyCollations,
+        ColumnLabels.NONE);
   }
 
   private TableSchema(
@@ -56,7 +59,10 @@ public final class TableSchema {
       List<Column> columns,
       List<Integer> primaryKeyIndexes,
       List<Column> primaryKeyColumns,
-      boolean hasCommonKeyCollations) {
+      boolean hasCommonKeyCollations,
+      ColumnLabels labels) {
+    this.labels = labels;
+    this.labelHash = labels.isEmpty() ? 0 : computeFingerprint(labels.toByteArray());
     this.table = table;
     this.hasCommonKeyCollations = hasCommonKeyCollations;
     this.columns = List.copyOf(columns);
@@ -82,19 +88,34 @@ public final class TableSchema {
 
   /** Returns this schema with {@link #hasCommonKeyCollations} set. */
   public TableSchema withCommonKeyCollations() {
-    return new TableSchema(table, columns, primaryKeyIndexes, primaryKeyColumns, true);
+    return new TableSchema(table, columns, primaryKeyIndexes, primaryKeyColumns, true, labels);
+  }
+
+  /** Returns this schema with {@code newLabels} as its {@link #getLabels}. */
+  public TableSchema withLabels(ColumnLabels newLabels) {
+    return newLabels.equals(labels)
+        ? this
+        : new TableSchema(
+            table,
+            columns,
+            primaryKeyIndexes,
+            primaryKeyColumns,
+            hasCommonKeyCollations,
+            newLabels);
   }
 
   /** Returns the schema of rows that have only the columns at {@code indexes}, and the same key. */
   TableSchema selectColumns(List<Integer> indexes) {
+    List<Column> selectedColumns = indexes.stream().map(columns::get).toList();
     return new TableSchema(
         table,
-        indexes.stream().map(columns::get).toList(),
+        selectedColumns,
         indexes.containsAll(primaryKeyIndexes)
             ? primaryKeyIndexes.stream().map(indexes::indexOf).toList()
             : List.of(),
         primaryKeyColumns,
-        hasCommonKeyCollations);
+        hasCommonKeyCollations,
+        labels.selectColumns(selectedColumns));
   }
 
   /** Returns the table's name. */
@@ -156,6 +177,21 @@ public final class TableSchema {
    */
   public boolean hasCommonKeyCollations() {
     return hasCommonKeyCollations;
+  }
+
+  /** Returns the ENUM and SET labels. They too are a hint, outside {@link #equals}. */
+  public ColumnLabels getLabels() {
+    return labels;
+  }
+
+  /** Returns a hash of {@link #getLabels}, which is 0 without any. */
+  public long getLabelHash() {
+    return labelHash;
+  }
+
+  /** Like {@link #getFingerprint}, but it covers the hints too. */
+  public long getFingerprintWithHints() {
+    return (hasCommonKeyCollations ? ~fingerprint : fingerprint) ^ labelHash;
   }
 
   /**
@@ -297,7 +333,8 @@ public final class TableSchema {
     TableName table = new TableName(reader.readString(), reader.readString());
     List<Column> columns = readColumns(reader);
     if (version == SEPARATE_KEY_FORMAT_VERSION) {
-      return new TableSchema(table, columns, List.of(), readColumns(reader), false);
+      return new TableSchema(
+          table, columns, List.of(), readColumns(reader), false, ColumnLabels.NONE);
     }
     List<Integer> primaryKeyIndexes = new ArrayList<>();
     while (reader.hasNext()) {

@@ -44,4 +44,7 @@ public enum Capability {
   SELECTIONS,
   /** The server accepts {@link Message.CheckThrottle}. */
   THROTTLE,
+
+  /** The client accepts {@link Message.Schema#hasLabels}. */
+  COLUMN_LABELS,
 }

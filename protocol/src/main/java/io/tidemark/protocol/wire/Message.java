@@ -238,10 +238,11 @@ public sealed interface Message {
   }
 
   /** Precedes the connection's first frame that refers to this schema's fingerprint. */
-  record Schema(TableSchema schema, boolean hasCommonKeyCollations) implements Message {
-    /** Creates a message that does not need {@link Capability#KEY_COLLATIONS}. */
+  record Schema(TableSchema schema, boolean hasCommonKeyCollations, boolean hasLabels)
+      implements Message {
+    /** Creates a message without hints, which needs no capability. */
     public Schema(TableSchema schema) {
-      this(schema, false);
+      this(schema, false, false);
     }
   }
 

@@ -16,6 +16,7 @@ import io.tidemark.protocol.StartPosition;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.TopologyVersion;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.ColumnLabels;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
@@ -139,10 +140,15 @@ public final class MessageCodec {
 
   private static Message readSchema(ByteBuf input) {
     TableSchema schema = TableSchema.fromByteArray(Fields.readBytes(input));
-    if (!input.isReadable() || !input.readBoolean()) {
-      return new Message.Schema(schema);
+    boolean hasCommonKeyCollations = input.isReadable() && input.readBoolean();
+    boolean hasLabels = input.isReadable();
+    if (hasLabels) {
+      schema = schema.withLabels(ColumnLabels.fromByteArray(Fields.readBytes(input)));
     }
-    return new Message.Schema(schema.withCommonKeyCollations(), true);
+    return new Message.Schema(
+        hasCommonKeyCollations ? schema.withCommonKeyCollations() : schema,
+        hasCommonKeyCollations,
+        hasLabels);
   }
 
   private static Message readAnnounce(ByteBuf input) {
@@ -277,8 +283,11 @@ public final class MessageCodec {
       return FrameType.ERROR;
     } else if (message instanceof Message.Schema schema) {
       Fields.writeBytes(output, schema.schema().toByteArray());
-      if (schema.hasCommonKeyCollations()) {
-        output.writeBoolean(true);
+      if (schema.hasCommonKeyCollations() || schema.hasLabels()) {
+        output.writeBoolean(schema.hasCommonKeyCollations());
+      }
+      if (schema.hasLabels()) {
+        Fields.writeBytes(output, schema.schema().getLabels().toByteArray());
       }
       return FrameType.SCHEMA;
     } else if (message instanceof Message.Effects effects) {

@@ -33,8 +33,8 @@ final class FrameWriter {
   private final CompressedFrames compressedFrames;
   private final ResultBatchWriter resultBatch = new ResultBatchWriter();
 
-  /** Each value is the last {@link Message.Schema#hasCommonKeyCollations} that was sent. */
-  private final LongObjectMap<Boolean> sentFingerprints = new LongObjectHashMap<>();
+  /** Each value is the last {@link TableSchema#getFingerprintWithHints} that was sent. */
+  private final LongObjectMap<Long> sentFingerprints = new LongObjectHashMap<>();
 
   private Capabilities capabilities = Capabilities.NONE;
   private boolean hasCompactEvents;
@@ -55,6 +55,10 @@ final class FrameWriter {
   }
 
   void setCapabilities(Capabilities clientCapabilities) {
+    if (clientCapabilities.hasCapability(Capability.COLUMN_LABELS)
+        != capabilities.hasCapability(Capability.COLUMN_LABELS)) {
+      sentFingerprints.clear(); // Their schemas were sent without hints.
+    }
     capabilities = clientCapabilities;
     hasCompactEvents = capabilities.hasCapability(Capability.COMPACT_EVENTS);
     hasCompactReads = capabilities.hasCapability(Capability.COMPACT_READS);
@@ -227,14 +231,19 @@ final class FrameWriter {
   }
 
   private void writeSchemaOnce(TableSchema schema) {
-    Boolean hint =
-        schema.hasCommonKeyCollations() && capabilities.hasCapability(Capability.KEY_COLLATIONS);
-    if (!hint.equals(sentFingerprints.get(schema.getFingerprint()))) {
+    Long sent = sentFingerprints.get(schema.getFingerprint());
+    if (sent == null || sent != schema.getFingerprintWithHints()) {
       if (sentFingerprints.size() == MAX_SENT_SCHEMA_COUNT) {
         sentFingerprints.clear();
       }
-      sentFingerprints.put(schema.getFingerprint(), hint);
-      writeMessage(new Message.Schema(schema, hint));
+      sentFingerprints.put(schema.getFingerprint(), Long.valueOf(schema.getFingerprintWithHints()));
+      writeMessage(
+          new Message.Schema(
+              schema,
+              schema.hasCommonKeyCollations()
+                  && capabilities.hasCapability(Capability.KEY_COLLATIONS),
+              !schema.getLabels().isEmpty()
+                  && capabilities.hasCapability(Capability.COLUMN_LABELS)));
     }
   }
 }

@@ -25,7 +25,7 @@ final class BatchIndex {
         otherEventIndexes.set(index);
       } else {
         indexesByGroup
-            .computeIfAbsent(RowGroup.computeSchemaKey(schema), unused -> new BitSet())
+            .computeIfAbsent(schema.getFingerprintWithHints(), unused -> new BitSet())
             .set(index);
       }
     }

@@ -191,6 +191,10 @@ public final class Delivery {
       if (endRangeUnlessShared(batch, rangeStart, index, filter)) {
         rangeStart = runEnd;
         index = runEnd - 1;
+      } else if (!tryAddLabels(batch.getSchema(index))) {
+        addRange(batch, rangeStart, index);
+        hasMore = true;
+        return index > batch.findIndexAfter(afterToken) ? batch.getToken(index - 1) : afterToken;
       }
       long limitOffset = (long) batch.getOffset(rangeStart) + maxBytes - byteCount;
       if (batch.getOffset(runEnd) >= limitOffset) {
@@ -304,6 +308,23 @@ public final class Delivery {
     if (isAccepted && restriction != null) {
       addRange(restriction.encodeRedacted(), 0, 1);
     }
+    return true;
+  }
+
+  /**
+   * Returns false if earlier events have other labels under the fingerprint of {@code schema}. A
+   * frame has one schema per fingerprint, and a gateway checks selections against its labels.
+   */
+  private boolean tryAddLabels(@Nullable TableSchema schema) {
+    if (schema == null || schema.getLabelHash() == 0) {
+      return true;
+    }
+    for (int index = 0; index < schemas.size(); index++) {
+      if (schemas.get(index).getFingerprint() == schema.getFingerprint()) {
+        return schemas.get(index).getLabelHash() == schema.getLabelHash();
+      }
+    }
+    schemas.add(schema);
     return true;
   }
 

@@ -42,16 +42,15 @@ public final class EncodedBatch {
           && other.restriction == null
           && scope == other.scope
           && table.equals(other.table)
-          && Objects.equals(schema, other.schema)
-          && hasCommonKeyCollations() == other.hasCommonKeyCollations();
+          && getSchemaKey() == other.getSchemaKey();
     }
 
     EventHeader withEndOffset(int newEndOffset) {
       return new EventHeader(position, index, newEndOffset, table, schema, scope, restriction);
     }
 
-    private boolean hasCommonKeyCollations() {
-      return schema != null && schema.hasCommonKeyCollations();
+    private long getSchemaKey() {
+      return schema == null ? 0 : schema.getFingerprintWithHints();
     }
   }
 

@@ -63,7 +63,7 @@ final class RowGroup {
   final TableSchema schema;
   final EventScope scope;
 
-  /** Identifies the schema with its collation hint, which the fingerprint does not cover. */
+  /** Identifies the schema with its hints, which the fingerprint does not cover. */
   final long schemaKey;
 
   /** The batch's indexes of this group's events. */
@@ -84,15 +84,11 @@ final class RowGroup {
   RowGroup(EncodedBatch batch, BitSet eventIndexes, LongConsumer memoryListener) {
     this.batch = batch;
     this.schema = Objects.requireNonNull(batch.getSchema(eventIndexes.nextSetBit(0)));
-    this.schemaKey = computeSchemaKey(schema);
+    this.schemaKey = schema.getFingerprintWithHints();
     this.scope = batch.getScope(eventIndexes.nextSetBit(0));
     this.eventIndexes = eventIndexes;
     this.eventIndexesByRow = eventIndexes.stream().toArray();
     this.memoryListener = memoryListener;
-  }
-
-  static long computeSchemaKey(TableSchema schema) {
-    return schema.hasCommonKeyCollations() ? ~schema.getFingerprint() : schema.getFingerprint();
   }
 
   /** Returns the index in this group's encodings of the batch's event {@code eventIndex}. */

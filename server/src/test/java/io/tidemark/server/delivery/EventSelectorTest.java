@@ -12,6 +12,7 @@ import io.tidemark.protocol.TableSelection;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnLabels;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.Row;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -213,6 +215,28 @@ class EventSelectorTest {
 
   private static boolean isOrders(TableName table, EventScope scope) {
     return scope == EventScope.REVEALED_TABLE || table.equals(ORDERS.getTable());
+  }
+
+  @Test
+  void deliveryEndsBeforeRowsWithOtherLabelsUnderItsFingerprint() {
+    List<ChangeEvent> events = new ArrayList<>();
+    for (String label : List.of("PAID", "PAID", "paid")) {
+      TableSchema schema = ORDERS.withLabels(new ColumnLabels(Map.of("status", List.of(label))));
+      int id = events.size() + 1;
+      events.add(createEvent(id, Operation.CREATE, null, Row.of(schema, id, 0, 0)));
+    }
+    Token end = Token.endOf(1, 0, 3);
+    EncodedBatch batch = BatchEncoder.encode(events, end, EventFormat.BINARY);
+
+    Token token = Token.endOf(1, 0, 0);
+    for (int lastIndex : List.of(1, 2)) {
+      var delivery = new Delivery(token);
+      token = delivery.addEvents(batch, token, end, EventSelectorTest::isOrders, 1 << 20);
+      assertThat(token.position()).isEqualTo(lastIndex + 1);
+      assertThat(delivery.getSchemas())
+          .map(TableSchema::getLabels)
+          .containsExactly(events.get(lastIndex).schema().getLabels());
+    }
   }
 
   private EventSelector createSelector(TableSelection table) {

@@ -22,11 +22,14 @@ import io.tidemark.mysql.charset.CharacterSet;
 import io.tidemark.mysql.charset.Collation;
 import io.tidemark.mysql.charset.KeyText;
 import io.tidemark.protocol.row.Column;
+import io.tidemark.protocol.row.ColumnLabels;
 import io.tidemark.protocol.row.ColumnType;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -194,10 +197,11 @@ public final class TableMapParser {
             .toList();
     TableSchema schema =
         new TableSchema(
-            table,
-            formats.stream().map(ColumnFormat::column).toList(),
-            primaryKeyIndexes,
-            Collation.areCommon(keyCollations));
+                table,
+                formats.stream().map(ColumnFormat::column).toList(),
+                primaryKeyIndexes,
+                Collation.areCommon(keyCollations))
+            .withLabels(collectLabels(formats));
     return new TableMap(
         id,
         schema,
@@ -205,6 +209,18 @@ public final class TableMapParser {
         CachePolicy.of(schema, index -> columns.get(index).collation),
         hasKeyPrefix,
         SystemDatabases.contains(table.database()));
+  }
+
+  private static ColumnLabels collectLabels(List<ColumnFormat> formats) {
+    Map<String, List<String>> labelsByColumn = new HashMap<>();
+    for (ColumnFormat format : formats) {
+      if (!format.labels().isEmpty()) {
+        labelsByColumn.put(
+            format.column().name(),
+            format.labels().stream().map(label -> new String(label, UTF_8)).toList());
+      }
+    }
+    return new ColumnLabels(labelsByColumn);
   }
 
   private static final class ColumnBuilder {
