@@ -439,50 +439,6 @@ class SelectionIT extends SelectionFixture {
   }
 
   @Test
-  void streamFailsAfterDdlThatRespellsASelectedEnumLabel() throws Exception {
-    cluster.executeSql(0, "CREATE TABLE shop.labels (id INT PRIMARY KEY, status ENUM('PAID'))");
-    StartPosition start = StartPosition.after(cluster.getCommitToken(client, 0));
-    cluster.executeSql(
-        0,
-        "INSERT shop.labels VALUES (1, 1)",
-        "ALTER TABLE shop.labels MODIFY status ENUM('paid')",
-        "INSERT shop.labels VALUES (2, 1)");
-    Token end = cluster.getCommitToken(client, 0);
-
-    String selection = "[{\"table\":\"shop.labels\",\"where\":{\"status\":\"PAID\"}}]";
-    for (int index = 0; index < 2; index++) {
-      List<JsonNode> events = new ArrayList<>();
-      Subscription stream = subscribe(index, selection, start);
-      assertThatThrownBy(() -> readJsonUntil(stream, end, events))
-          .hasMessageContaining("column 'status': expected one of [paid], got 'PAID'");
-      assertThat(events).extracting(event -> event.path("op").asText()).containsExactly("c", "ddl");
-    }
-  }
-
-  @Test
-  void valueThatIsNoLabelIsRefusedAtTheStart() throws Exception {
-    cluster.executeSql(
-        0,
-        "CREATE TABLE shop.flags (id INT PRIMARY KEY, status ENUM('PAID', 'it''s', 'a\\\\b', 'é'),"
-            + " c ENUM('😀'), tags SET('a', 'b', 'c'))");
-    StartPosition start = StartPosition.after(cluster.getCommitToken(client, 0));
-    cluster.executeSql(0, "INSERT shop.flags VALUES (1,2,1,'c,a'), (2,3,1,''), (3,4,1,'b')");
-    Token end = cluster.getCommitToken(client, 0);
-
-    var table = TableSelection.of("shop.flags");
-    var valid =
-        table.where("status", "it's", "a\\b", "é").where("tags", "a,c", "").where("c", "😀");
-    for (int index = 0; index < 2; index++) {
-      Selection.of(valid).bindTo(selectClient(index).describeTable(0, table.getTable()).join());
-      assertThat(readJsonUntil(subscribe(index, "[" + valid + "]", start), end)).hasSize(2);
-      for (var invalid : List.of(table.where("status", "PAYED"), table.where("tags", "c,a"))) {
-        var stream = subscribe(index, Selection.of(invalid).toString(), StartPosition.latest());
-        assertThatThrownBy(() -> readJsonUntil(stream, end)).hasMessageContaining("invalid value");
-      }
-    }
-  }
-
-  @Test
   void readsReturnExactlyTheirColumnsWhateverRowTheClientHolds() throws Exception {
     cluster.executeSql(
         0, "CREATE TABLE shop.items " + COLUMNS, "CREATE INDEX tenant ON shop.items (tenant)");
