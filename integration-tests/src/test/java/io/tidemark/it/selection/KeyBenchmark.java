@@ -6,6 +6,7 @@ import io.tidemark.client.ClientConfig;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.StartPosition;
@@ -27,6 +28,14 @@ import org.junit.jupiter.api.Timeout;
 class KeyBenchmark extends SelectionFixture {
   private static final int ROW_COUNT = 100_000;
   private static final int REQUEST_COUNT = 1_000;
+
+  private static final String PYTHON_PROGRAM =
+      """
+      import sys, timeit, tidemark
+      with tidemark.Client(sys.argv[1]) as client:
+          times = sorted(timeit.repeat(lambda: client.get_current_token(0), number=1, repeat=1000))
+      print(f"p50 {times[500] * 1e6:.0f} us, p99 {times[990] * 1e6:.0f} us")
+      """;
 
   @Test
   void measureKeysAndTokens() throws Exception {
@@ -53,6 +62,16 @@ class KeyBenchmark extends SelectionFixture {
     Token end = client.getCurrentToken(0);
 
     for (int round = 0; round < 2; round++) {
+      var python =
+          new ProcessBuilder(
+              "/usr/bin/python3",
+              "-B",
+              "-c",
+              PYTHON_PROGRAM,
+              cluster.getClientConfigFile().toString());
+      python.environment().put("PYTHONPATH", Launcher.PROJECT_DIRECTORY + "/client-python");
+      System.out.print(
+          "RESULT Python token: " + Launcher.runProcess(python).assertSuccess().stdout());
       for (boolean usesGateway : List.of(false, true)) {
         ClientConfig config =
             usesGateway ? gatewayConfig : cluster.getClientConfig().withoutGateways();
