@@ -15,9 +15,11 @@ Only the chosen options were built; the others were rejected by a counterexample
 | Reads | Projecting inside the cached path, `SharedResults` and `SharedMisses`, each of which could miss a case | Such a key enters none of them. Every read passes `GatedReads`, and so `ColumnListReads` |
 | Errors of reads | Editing messages | After a final error the schemas are read, and a refusal of the table replaces the error, which could name a new primary key |
 | Gateways | A verdict per key and table, fetched from a node after each DDL. A miss can return rows from beyond the gateway's stream, so reads would fail until it is refreshed | The gateway passes requests on with the caller's key. Such keys lose the fan-out, and only nodes enforce lists |
-| Older servers | A new field, which they ignore, or a pattern that matches no table, which gives an empty stream without an error | The stored hash has a prefix that no UTF-8 key has, so they find no key |
+| Older servers | A new field, which they ignore, or a pattern that matches no table, which gives an empty stream without an error | The stored hash has a prefix that no UTF-8 key has, so they find no key. The lists were first inside `tables`, where one above 300 characters would have made an older gateway reject every key |
 | DDL text | Searching it for hidden names, which include former and future ones | Always withheld |
 | `shop.*` beside a list | The list wins. A rename within the database would reveal the table | Refused at creation. For the key's other tables, renames are traced back to listed ones |
+
+The figures are in [Performance](../../docs/performance.md#column-lists-and-current-tokens).
 
 ## Open
 

@@ -11,7 +11,6 @@ import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.config.Quantities;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.ApiKeys;
-import io.tidemark.server.security.ColumnList;
 import io.tidemark.server.security.KeyQuota;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,18 +61,13 @@ public final class KeysCommand {
     protected void run() throws IOException, InterruptedException {
       checkUsage(outputFile == null || Files.notExists(outputFile), outputFile + " already exists");
       String key = Credentials.generateApiKey();
-      parseArgument(() -> ApiKeyRecord.checkName(name));
-      List<ColumnList> lists = parseArgument(() -> ApiKeyRecord.parseColumnLists(tables));
-      ApiKeyRecord record;
-      if (lists.isEmpty()) {
-        record = parseArgument(() -> new ApiKeyRecord(name, ApiKeys.hashKey(key), tables));
-      } else {
-        String tokens = ColumnGrants.fetchGrantTokens(clientConfig.load(), lists).toString();
-        record =
-            parseArgument(
-                () -> new ApiKeyRecord(name, ApiKeys.hashColumnListKey(key), tables, tokens));
-      }
+      ApiKeyRecord record = parseArgument(() -> ApiKeyRecord.create(name, key, tables));
       ClientConfig config = clientConfig.load();
+      if (!record.columnLists().isEmpty()) {
+        record =
+            record.withGrantTokens(
+                ColumnGrants.fetchGrantTokens(config, record.parseColumnLists()));
+      }
       if (outputFile != null) {
         // Fails before the key exists if the file is unwritable, or a concurrent command has it.
         PrivateFiles.createDirectories(PrivateFiles.getDirectory(outputFile));
@@ -121,7 +115,7 @@ public final class KeysCommand {
                   table.addRow(
                       key.name(),
                       shardCount + "/" + config.shards().size(),
-                      String.join(" ", key.tables())));
+                      String.join(" ", key.formatPatterns())));
       printResult(table.toString());
     }
   }

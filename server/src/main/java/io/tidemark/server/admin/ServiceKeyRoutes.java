@@ -59,7 +59,8 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
   }
 
   private CompletableFuture<ApiResponse> createKey(ApiRequest request) {
-    JsonBody body = request.parseBody(List.of("name", "sha256", "tables", "grant_tokens"));
+    JsonBody body =
+        request.parseBody(List.of("name", "sha256", "tables", "column_lists", "grant_tokens"));
     List<String> tables = body.getStrings("tables");
     ApiKeyRecord key =
         ApiRequest.parseValue(
@@ -69,6 +70,7 @@ record ServiceKeyRoutes(ServiceKeyStore store, Consensus consensus) {
                     body.getString("name"),
                     body.getString("sha256"),
                     tables,
+                    body.hasField("column_lists") ? body.getStrings("column_lists") : List.of(),
                     body.findString("grant_tokens")));
     if (key.grantTokens() != null && !consensus.isEnabled(NodeCapability.LOG_FORMAT_3)) {
       throw ApiRequest.createInvalidError("upgrade all nodes of the shard to use column lists");

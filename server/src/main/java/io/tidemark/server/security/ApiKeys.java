@@ -81,7 +81,7 @@ public final class ApiKeys {
       principal = servicePrincipals.get(hash);
       if (principal != null) {
         principal.setPresentedKey(key);
-        // An earlier release copies a record without its grant tokens.
+        // An earlier release copies a record without its column lists.
         return principal.hasColumnLists() ? principal : null;
       }
     }

@@ -43,27 +43,25 @@ public final class Principal {
 
   /** Creates a principal; each table pattern is {@code *}, {@code db.*} or {@code db.table}. */
   public Principal(String name, List<String> tablePatterns, boolean isAdmin) {
-    this(name, tablePatterns, TokenSet.EMPTY, isAdmin, () -> true);
+    this(name, tablePatterns, List.of(), TokenSet.EMPTY, isAdmin, () -> true);
   }
 
   /** Creates a principal that is suspended while {@code isKeyCurrent} is false. */
   Principal(
       String name,
       List<String> tablePatterns,
+      List<ColumnList> columnLists,
       TokenSet grantTokens,
       boolean isAdmin,
       BooleanSupplier isKeyCurrent) {
     this.grantTokens = grantTokens;
+    columnLists.forEach(list -> columnListsByTable.put(list.table(), list));
     this.isKeyCurrent = isKeyCurrent;
     this.name = name;
     this.isAdmin = isAdmin;
     this.canReadAllTables = tablePatterns.contains(ALL_TABLES);
     for (String pattern : tablePatterns) {
-      ColumnList list = grantTokens.equals(TokenSet.EMPTY) ? null : ColumnList.parse(pattern);
-      if (list != null) {
-        tables.add(list.table());
-        columnListsByTable.put(list.table(), list);
-      } else if (!pattern.equals(ALL_TABLES)) {
+      if (!pattern.equals(ALL_TABLES)) {
         TableName table = TableName.parse(pattern);
         if (table.table().equals(ALL_TABLES)) {
           databases.add(table.database());

@@ -3,15 +3,13 @@ package io.tidemark.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.tidemark.protocol.Token;
-import io.tidemark.protocol.TokenSet;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ColumnListTest {
   private static final List<String> PATTERNS = List.of("shop.orders(id,status)", "shop.items");
-  private static final String TOKENS = TokenSet.of(Token.endOf(1, 0, 5)).toString();
 
   @Test
   void listAcceptsSpacesAndQuotedNames() {
@@ -37,19 +35,23 @@ class ColumnListTest {
             "s.t(a);s.t(b)")) {
       assertThatIllegalArgumentException()
           .as(patterns)
-          .isThrownBy(() -> ApiKeyRecord.parseColumnLists(List.of(patterns.split(";", -1))));
+          .isThrownBy(
+              () -> ApiKeyRecord.create("dispatch", "secret", List.of(patterns.split(";", -1))));
     }
   }
 
   @Test
-  void recordThatHasLostItsGrantTokensAuthenticatesNobody() {
+  void earlierReleaseParsesTheRecordAndAuthenticatesNobodyWithIt() {
+    String pattern = "shop.orders(id" + ",column".repeat(100) + ")";
+    ApiKeyRecord record = ApiKeyRecord.create("dispatch", "secret", List.of("shop.items", pattern));
+    assertThat(record.formatPatterns()).containsExactly("shop.items", pattern);
+    assertThat(record.sha256()).isNotEqualTo(ApiKeys.hashKey("secret"));
     var keys = new ApiKeys("consumer", "administrator");
-    String hash = ApiKeys.hashColumnListKey("secret");
-    assertThat(hash).isNotEqualTo(ApiKeys.hashKey("secret"));
-    keys.setServiceKeys(List.of(new ApiKeyRecord("dispatch", hash, PATTERNS, TOKENS)));
+    keys.setServiceKeys(List.of(Json.fromBytes(Json.toBytes(record), ApiKeyRecord.class)));
     assertThat(keys.authenticate("secret")).matches(Principal::hasColumnLists);
 
-    keys.setServiceKeys(List.of(new ApiKeyRecord("dispatch", hash, PATTERNS)));
+    // The fields that such a release reads, and stores if it copies the record.
+    keys.setServiceKeys(List.of(new ApiKeyRecord(record.name(), record.sha256(), record.tables())));
     assertThat(keys.authenticate("secret")).isNull();
   }
 
