@@ -1,6 +1,7 @@
 package io.tidemark.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.mysql.control.AccountRole;
 import io.tidemark.mysql.control.ServiceAccount;
 import io.tidemark.server.security.ApiKeyRecord;
 import io.tidemark.server.security.KeyQuota;
@@ -105,12 +106,15 @@ public record ServiceKeyList(
             .toList());
   }
 
-  ServiceKeyList withoutColumnListKeys() {
+  /** Returns this list without what commit e2265c8d would drop, or fail to read. */
+  ServiceKeyList toLogFormat2() {
     return new ServiceKeyList(
-        keys.stream().filter(key -> key.grantTokens() == null).toList(),
+        keys.stream().filter(key -> key.columnLists().isEmpty()).toList(),
         revokedHashes,
-        accounts,
-        quotas);
+        accounts.stream()
+            .filter(
+                account -> Set.of(AccountRole.READER, AccountRole.WRITER).contains(account.role()))
+            .toList());
   }
 
   /** Returns the quota of {@code keyId}, or {@link KeyQuota#UNLIMITED}. */

@@ -112,13 +112,12 @@ public final class ServiceKeySynchronizer implements AutoCloseable {
     if (remoteList == null) {
       return true;
     }
-    // An earlier release would store a key without its column lists, and never copy it again.
-    ServiceKeyList storableList =
-        consensus.isEnabled(NodeCapability.LOG_FORMAT_3)
-            ? remoteList
-            : remoteList.withoutColumnListKeys();
+    if (!consensus.isEnabled(NodeCapability.LOG_FORMAT_3)) {
+      // The rotation polls this shard again after the upgrade.
+      remoteList = remoteList.toLogFormat2();
+    }
     try {
-      commitChanges(shard, storableList);
+      commitChanges(shard, remoteList);
     } catch (ExecutionException | TimeoutException e) {
       LOGGER.debug("Cannot commit the API keys of shard {}", shard, e);
     } catch (InterruptedException e) {
@@ -129,7 +128,7 @@ public final class ServiceKeySynchronizer implements AutoCloseable {
       mergedShards.add(shard);
       return true;
     }
-    return store.getKeyList().selectChanges(storableList).equals(ServiceKeyList.EMPTY);
+    return false;
   }
 
   private void commitChanges(int shard, ServiceKeyList remoteList)
