@@ -19,6 +19,7 @@ Only the chosen options were built; the others were rejected by a counterexample
 | DDL text | Searching it for hidden names, which include former and future ones | Always withheld |
 | `shop.*` beside a list | The list wins. A rename within the database would reveal the table | Refused at creation. For the key's other tables, renames are traced back to listed ones |
 
+A gateway of e2265c8d, run once by hand, refused a key with a list of over 400 characters and accepted one without.
 The figures are in [Performance](../../docs/performance.md#column-lists-and-current-tokens).
 
 ## Open
