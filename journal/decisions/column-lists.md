@@ -22,9 +22,23 @@ Only the chosen options were built; the others were rejected by a counterexample
 A gateway of e2265c8d, run once by hand, refused a key with a list of over 400 characters and accepted one without.
 The figures are in [Performance](../../docs/performance.md#column-lists-and-current-tokens).
 
+## Holes in the first version
+
+The summary's entries serve reads of converted keys, and omit what those do not need. The guard wrongly took them for the whole history of a name:
+
+| Case | Why it had no entry |
+| --- | --- |
+| `DROP TABLE` or a rename away, and then `CREATE TABLE` | The release of a name without earlier conversions is not logged, and removals are not summarized |
+| `DROP DATABASE` | It is a removal |
+| Over 4,096 conversions in one statement | They are unknown |
+| A swap of equal tables, and then 4,096 other conversions | The eviction of a rename is not recorded |
+
+`NameChanges` now records the last two changes of each name, and checkpoints store it after the fields of earlier releases. With only the last change, a lagging stream
+would lose the rows before a single drop. Recording removals as evictions would have needed no new field, but dropped scratch tables would then expire the tokens of all keys.
+
+A group's cursor from a revoked key could hold values of a former primary key. The key's name does not tell whose cursor it is, because a new key can reuse it,
+so the cursor's selection hash identifies the grant.
+
 ## Open
 
-- A statement whose conversions are unknown, such as a rename of over 1,000 tables, is not noticed: the summary does not tell it from `DROP TABLE`.
-- `DROP DATABASE` has no entry in the summary, so a table that is created again under a listed name keeps the grant.
-- A group's cursor from a revoked key can hold values of a primary key that DDL has moved to a hidden column.
 - No command renews a grant and keeps the secret.

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.client.EventHandler;
+import io.tidemark.client.GroupAdmin;
 import io.tidemark.client.GroupConsumer;
+import io.tidemark.protocol.snapshot.ScanState;
 import io.tidemark.client.GroupOptions;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
@@ -44,6 +47,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ColumnListIT extends SelectionFixture {
   private static final String DEFINITION =
       " (id INT PRIMARY KEY, status VARCHAR(20), secret_mail VARCHAR(20), KEY (status), KEY (secret_mail))";
+  private static final String COMPUTED_DEFINITION =
+      " (id INT PRIMARY KEY, secret_mail VARCHAR(20), status VARCHAR(20) AS (secret_mail) STORED)";
 
   private final List<TidemarkClient> readers = new ArrayList<>();
   private String apiKey;
@@ -199,6 +204,9 @@ class ColumnListIT extends SelectionFixture {
         "swap|a|ALTER TABLE $.a RENAME COLUMN status TO secret_mail, RENAME COLUMN secret_mail TO status",
         "computed|a|ALTER TABLE $.a MODIFY status VARCHAR(20) AS (secret_mail) STORED",
         "replaced|a|RENAME TABLE $.a TO $.old, $.other TO $.a",
+        "recreated|a|DROP TABLE $.a;CREATE TABLE $.a" + COMPUTED_DEFINITION,
+        "vacated|a|RENAME TABLE $.a TO $.old;CREATE TABLE $.a" + COMPUTED_DEFINITION,
+        "dropped|a|DROP DATABASE $;CREATE DATABASE $;CREATE TABLE $.a" + COMPUTED_DEFINITION,
         "moved|b|RENAME TABLE $.b TO $.old, $.a TO $.middle;RENAME TABLE $.middle TO $.b"
       })
   void reassignedNameIsRefused(String database, String table, String ddl) throws Exception {
@@ -285,6 +293,49 @@ class ColumnListIT extends SelectionFixture {
             cluster.sendHttpRequest(createRequest(listUrls().get(0), "/v1/groups?shard=0")).body())
         .contains("filtered")
         .doesNotContain("secret");
+  }
+
+  @Test
+  void groupShowsOnlyTheCursorsOfTheKeysOwnSnapshot() throws Exception {
+    cluster.executeSql(
+        0,
+        "CREATE TABLE shop.keyed (id INT UNIQUE, secret_mail VARCHAR(20) PRIMARY KEY)",
+        "INSERT shop.keyed " + SERIES + " SELECT n, CONCAT('secret', n) FROM series");
+    createKey("cursors", "shop.keyed");
+    assertThat(commitPartOfSnapshot().toString()).contains("secret");
+    cluster.runCommand("keys", "revoke", "cursors").assertSuccess();
+    cluster.executeSql(0, "ALTER TABLE shop.keyed DROP PRIMARY KEY, ADD PRIMARY KEY (id)");
+    createKey("cursors", "shop.keyed(id)");
+
+    assertThat(getGroupScan().toString()).doesNotContain("secret");
+    assertThat(commitPartOfSnapshot().toString()).doesNotContain("secret");
+  }
+
+  /** Returns the group's scan once it has committed a cursor with a key. */
+  private ScanState commitPartOfSnapshot() throws Exception {
+    var request =
+        SubscriptionRequest.builder().table("shop.keyed").from(StartPosition.snapshot()).build();
+    EventHandler handler =
+        event -> {
+          if (event.after() != null && event.after().getInt("id") == 5_000) {
+            throw new IllegalStateException("row 5000 keeps the snapshot unfinished");
+          }
+        };
+    try (GroupConsumer unused =
+        readers.get(0).joinGroup(GroupOptions.of("cursors"), request, handler)) {
+      cluster.waitUntil("a cursor is committed", () -> getGroupScan().rowCount() > 0);
+    }
+    return getGroupScan();
+  }
+
+  private ScanState getGroupScan() {
+    return new GroupAdmin(readers.get(0), TestCluster.TIMEOUT)
+        .listGroups(0).join().groups().stream()
+            .filter(status -> status.group().equals("cursors") && status.snapshot() != null)
+            .map(status -> (StartPosition.AfterCursor) StartPosition.parse(status.offset()))
+            .map(offset -> ScanState.fromCursor(offset.cursor()))
+            .findFirst()
+            .orElse(ScanState.createInitial(0));
   }
 
   @Test

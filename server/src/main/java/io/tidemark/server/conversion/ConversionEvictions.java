@@ -88,7 +88,7 @@ public final class ConversionEvictions {
     return new ConversionEvictions(overflowPosition, tableHashes, positions);
   }
 
-  private static long computeHash(TableName table) {
+  static long computeHash(TableName table) {
     return UUID.nameUUIDFromBytes(table.toSql().getBytes(UTF_8)).getLeastSignificantBits();
   }
 

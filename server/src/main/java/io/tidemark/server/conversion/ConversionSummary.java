@@ -25,6 +25,7 @@ public final class ConversionSummary {
   public record LoggedConversion(long position, ColumnConversion conversion) {}
 
   private final ConversionEvictions evictions;
+  private final NameChanges nameChanges;
 
   /** An upper bound of the positions of all conversions that {@link #entries} lacks. */
   private final long omittedPosition;
@@ -33,7 +34,8 @@ public final class ConversionSummary {
   private final Map<TableName, List<LoggedConversion>> entriesByTable = new HashMap<>();
 
   private ConversionSummary(
-      ConversionEvictions evictions, long omittedPosition, List<LoggedConversion> entries) {
+      ConversionEvictions evictions, NameChanges nameChanges, long omittedPosition, List<LoggedConversion> entries) {
+this.nameChanges = nameChanges;
     this.evictions = evictions;
     this.omittedPosition = omittedPosition;
     this.entries = List.copyOf(entries);
@@ -46,12 +48,25 @@ public final class ConversionSummary {
 
   /** Returns the summary of unknown transactions through {@code lastPosition}. */
   public static ConversionSummary createUnknown(long lastPosition) {
-    return new ConversionSummary(ConversionEvictions.NONE, lastPosition, List.of());
+    return new ConversionSummary(ConversionEvictions.NONE, NameChanges.createUnknown(lastPosition), lastPosition, List.of());
   }
 
   /** Returns the conversions of all tables in log order. */
   public List<LoggedConversion> getEntries() {
     return entries;
+  }
+
+  public NameChanges getNameChanges() {
+    return nameChanges;
+  }
+
+  public ConversionSummary withNameChanges(NameChanges changes) {
+    return new ConversionSummary(evictions, changes, omittedPosition, entries);
+  }
+
+  /** Returns an upper bound of the positions of all conversions that the size limit has evicted. */
+  public long getEvictedPosition() {
+    return entries.size() < MAX_ENTRY_COUNT ? 0 : entries.get(0).position;
   }
 
   /** Returns whether {@link #listConversions} omits nothing after {@code position}. */
@@ -93,7 +108,7 @@ public final class ConversionSummary {
   /** Returns this summary with the DDL at {@code position}, whose conversions can be unknown. */
   public ConversionSummary extendBy(long position, @Nullable List<ColumnConversion> conversions) {
     if (conversions == null) {
-      return new ConversionSummary(evictions, position, entries);
+      return new ConversionSummary(evictions, nameChanges.extendBy(position, null), position, entries);
     }
     if (conversions.isEmpty()) {
       return this;
@@ -107,18 +122,20 @@ public final class ConversionSummary {
     long evictedPosition = evictedCount == 0 ? 0 : extended.get(evictedCount - 1).position;
     return new ConversionSummary(
         evictions.extendBy(extended.subList(0, evictedCount)),
+nameChanges.extendBy(position, conversions),
         extended.size() == entries.size() + conversions.size()
             ? Math.max(omittedPosition, evictedPosition)
             : position,
         extended.subList(evictedCount, extended.size()));
   }
 
-  /** Returns this summary, which is then incomplete wherever {@code other} is. */
+  /** Returns this summary, incomplete wherever {@code other} is, and with its name changes. */
   public ConversionSummary withOmissionsOf(ConversionSummary other) {
     return new ConversionSummary(
-        evictions, Math.max(omittedPosition, other.omittedPosition), entries);
+        evictions, other.nameChanges, Math.max(omittedPosition, other.omittedPosition), entries);
   }
 
+  /** Omits the name changes, which a checkpoint stores after the fields of earlier releases. */
   public void writeTo(ByteBuf output) {
     evictions.writeTo(output);
     output.writeLong(omittedPosition);
@@ -139,13 +156,14 @@ public final class ConversionSummary {
       entries.add(
           new LoggedConversion(input.readLong(), interned.computeIfAbsent(conversion, key -> key)));
     }
-    return new ConversionSummary(evictions, omittedPosition, entries);
+    return new ConversionSummary(evictions, NameChanges.NONE, omittedPosition, entries);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof ConversionSummary summary
         && evictions.equals(summary.evictions)
+        && nameChanges.equals(summary.nameChanges)
         && omittedPosition == summary.omittedPosition
         && entries.equals(summary.entries);
   }

@@ -7,6 +7,7 @@ import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.catalog.ColumnConversion;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.conversion.ConversionSummary;
+import io.tidemark.server.conversion.NameChanges;
 import io.tidemark.server.log.store.EntryId;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.Objects;
 final class CheckpointCodec {
   private final Map<ByteBuffer, Catalog> catalogsByEncoding = new HashMap<>();
   private final Map<ColumnConversion, ColumnConversion> internedConversions = new HashMap<>();
+private final Map<NameChanges.Change, NameChanges.Change> internedChanges = new HashMap<>();
 
   static byte[] encodeCheckpoint(Checkpoint checkpoint) {
     LogState state = checkpoint.state();
@@ -47,6 +49,7 @@ final class CheckpointCodec {
     }
     state.conversions().writeTo(output);
     state.prefix().commitTimes().writeSteps(output);
+state.conversions().getNameChanges().writeTo(output);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -72,6 +75,7 @@ final class CheckpointCodec {
             : ConversionSummary.createUnknown(position);
     var prefix =
         new PrefixSummary(position, gtidSet, CommitTimes.readSteps(input, maxCommitTimeMicros));
+conversions = conversions.withNameChanges(input.isReadable() ? NameChanges.readFrom(input, internedChanges) : NameChanges.createUnknown(position));
     LogState state =
         new LogState(lastId, nextSequence, genesis, catalog, prefix, 0, prepared, conversions);
     return new Checkpoint(state, creationTimeMillis, snapshots);

@@ -63,9 +63,8 @@ record CommitTimes(long runMaxMicros, List<ClockStep> steps) {
         .orElse(0);
   }
 
-  /** Appends nothing to a checkpoint unless the clock has stepped back. */
+  /** Appends the steps to a checkpoint. */
   void writeSteps(ByteBuf output) {
-    if (!steps.isEmpty()) {
       output.writeLong(runMaxMicros).writeInt(steps.size());
       steps.forEach(
           step ->
@@ -73,10 +72,9 @@ record CommitTimes(long runMaxMicros, List<ClockStep> steps) {
                   .writeLong(step.position())
                   .writeLong(step.fromMicros())
                   .writeLong(step.toMicros()));
-    }
   }
 
-  /** Reads the end of a checkpoint whose highest commit time is {@code maxMicros}. */
+  /** Reads the optional steps of a checkpoint whose highest commit time is {@code maxMicros}. */
   static CommitTimes readSteps(ByteBuf input, long maxMicros) {
     if (!input.isReadable()) {
       return new CommitTimes(maxMicros, List.of());

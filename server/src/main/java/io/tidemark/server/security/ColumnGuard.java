@@ -101,11 +101,12 @@ public record ColumnGuard(Principal principal, CommittedLog log, int shard) {
     ConversionSummary summary = log.getConversions();
     ColumnList list = principal.findColumnList(table);
     if (list == null) {
-      return !mayHaveListedRows(summary, table, grantPosition, position, new HashSet<>());
+      return !summary.getNameChanges().mayHaveUnknownChange(grantPosition, position) && !mayHaveListedRows(summary, table, grantPosition, position, new HashSet<>());
     }
     return !summary.hasEvictionAfter(table, afterPosition)
+ && !summary.getNameChanges().mayHaveChange(table, afterPosition, lastPosition)
         && summary.listEntries(table, afterPosition, lastPosition).stream()
-            .noneMatch(entry -> reassignsName(entry.conversion(), list));
+            .noneMatch(entry -> reassignsColumn(entry.conversion(), list));
   }
 
   public TidemarkException createPositionError(TableName table) {
@@ -124,13 +125,11 @@ public record ColumnGuard(Principal principal, CommittedLog log, int shard) {
             0, Math.min(token.position(), log.getLineage().getEndPosition(token.historyId())));
   }
 
-  private static boolean reassignsName(ColumnConversion conversion, ColumnList list) {
+  private static boolean reassignsColumn(ColumnConversion conversion, ColumnList list) {
     boolean isListed =
         conversion.column().equals(ColumnConversion.ALL_COLUMNS)
             || list.hasColumn(conversion.column());
-    return conversion.source() != null
-        || conversion.releasesName()
-        || (isListed && (conversion.isAddition() || conversion.effect() == Effect.REPLACED));
+    return isListed && (conversion.isAddition() || conversion.effect() == Effect.REPLACED);
   }
 
   /**
@@ -142,7 +141,8 @@ public record ColumnGuard(Principal principal, CommittedLog log, int shard) {
       long afterPosition,
       long lastPosition,
       Set<TableName> visited) {
-    if (principal.findColumnList(table) != null || summary.hasEvictionAfter(table, afterPosition)) {
+    long evictedPosition = Math.min(lastPosition, summary.getEvictedPosition());
+    if (principal.findColumnList(table) != null || summary.getNameChanges().mayHaveChange(table, afterPosition, evictedPosition)) {
       return true;
     }
     for (LoggedConversion entry : summary.listEntries(table, afterPosition, lastPosition)) {

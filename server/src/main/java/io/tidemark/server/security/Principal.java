@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import io.tidemark.protocol.snapshot.ScanState;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +120,18 @@ public final class Principal {
   public boolean canReadColumnsOf(TableSelection selection) {
     return selection.listNamedColumns().stream()
         .allMatch(name -> canReadColumn(selection.getTable(), name));
+  }
+
+  /**
+   * Returns the selection hash for this key's snapshot cursors. With column lists, its low 32 bits
+   * identify them, because another key's cursor can hold values of a hidden primary key.
+   */
+  public long markSelectionHash(long selectionHash) {
+    if (!hasColumnLists()) {
+      return selectionHash;
+    }
+    String grant = grantTokens + " " + new TreeMap<>(columnListsByTable);
+    return (selectionHash & 0xFFFFFFFF00000000L) | (ScanState.hashSelection(grant) >>> 32);
   }
 
   @Nullable ColumnList findColumnList(TableName table) {

@@ -140,7 +140,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
       // The API key selects the tables. A scan of all tables has delivered those too.
       boolean isSubset = !state.hasOtherSelection(selectionHash);
       selectionHash = ScanState.hashSelection(request.principal().getTablePatterns());
-      state = isSubset ? state.withSelection(selectionHash) : state;
+      state = isSubset ? state.withSelection(request.principal().markSelectionHash(selectionHash)) : state;
     }
     ColumnGuard guard = ColumnGuard.create(request.principal(), log, startToken.shard());
     var scanner =
@@ -148,7 +148,7 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
             new LogWindows(log, watermarks),
             tableFilter,
             guard == null ? schema -> {} : guard::bindTo,
-            selectionHash,
+            request.principal().markSelectionHash(selectionHash),
             state,
             startToken,
             settings.keylessRangeBytes());
