@@ -44,6 +44,30 @@ class InMemoryClientTest {
   }
 
   @Test
+  void groupIsPausedSkipsAnEventAndIsBackfilled() throws Exception {
+    client.putRow(0, "shop.orders", 1, "NEW");
+    List<String> handled = new CopyOnWriteArrayList<>();
+    var admin = new GroupAdmin(client, Duration.ofSeconds(60));
+    try (GroupConsumer member =
+        client.joinGroup(
+            GroupOptions.of("index"),
+            SubscriptionRequest.builder().build(),
+            event -> handled.add(event.operation() + " " + event.key()))) {
+      Conditions.waitUntil("the group has offsets", member::isSnapshotComplete);
+      admin.pauseGroup("index").join();
+      Conditions.waitUntil("the member has no shard", () -> member.getOwnedShards().isEmpty());
+      admin.skipEvent("index", client.deleteRow(1, "shop.orders", Key.of(7)).token()).join();
+      client.putRow(0, "shop.orders", 1, "PAID");
+      admin.backfillTable("index", TableName.parse("shop.orders")).join();
+      admin.resumeGroup("index").join();
+      Conditions.waitUntil(
+          "the backfill ends",
+          () -> admin.listGroups(null).join().groups().stream().allMatch(status -> status.snapshot() == null));
+    }
+    assertThat(handled).containsExactly("UPDATE (1)", "READ (1)");
+  }
+
+  @Test
   void resumingRequiresAPositionForEveryShard() {
     var request = SubscriptionRequest.builder().from(insert.token()).build();
     assertThatThrownBy(() -> client.subscribe(request))

@@ -17,6 +17,7 @@ import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
+import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -171,6 +172,39 @@ class GroupControlIT {
     assertThat(listIds("orders")).containsExactly(30L, 31L);
     assertThat(listIds("notes")).containsExactly(30L);
     assertThat(listIds("addresses")).isEmpty();
+  }
+
+  @Test
+  void backfillContinuesAfterATableWithoutAPrimaryKeyIsAdded() throws Exception {
+    var request = SubscriptionRequest.builder().table("shop.customers");
+    var options = GroupOptions.of("extended");
+    var admin = new GroupAdmin(client, TestCluster.TIMEOUT);
+    EventHandler failing =
+        event -> {
+          if (event.key().getLong(0) == CUSTOMER_COUNT / 2) {
+            throw new IllegalStateException("this row keeps the backfill unfinished");
+          }
+          handled.add(event);
+        };
+    try (GroupConsumer member = client.joinGroup(options, request.build(), failing)) {
+      cluster.waitUntil("the group has an offset", member::isSnapshotComplete);
+      admin.backfillTable("extended", TableName.parse("shop.customers")).join();
+      cluster.waitUntil(
+          "rows are committed", () -> getStatus("extended").snapshot().rowCount() > 0);
+    }
+    cluster
+        .runCommand("groups", "set-tables", "extended", "--table=shop.customers", "--table=shop.notes")
+        .assertSuccess();
+
+    try (GroupConsumer member =
+        client.joinGroup(options, request.table("shop.notes").build(), handled::add)) {
+      cluster.waitUntil(
+          "the backfill ends",
+          () -> member.isSnapshotComplete() || !member.getShardFailures().isEmpty());
+      assertThat(member.getShardFailures()).isEmpty();
+    }
+    assertThat(listIds("customers")).hasSize(CUSTOMER_COUNT);
+    assertThat(listIds("notes")).isEmpty();
   }
 
   @Test

@@ -85,6 +85,11 @@ public record ScanState(
         : StartPosition.after(state.addRescanTables(List.of(table)).toProgress(token).cursor());
   }
 
+  /** Returns whether only the {@link #rescanTables} are scanned. */
+  public boolean isBackfill() {
+    return highestTable.equals(AFTER_ALL_TABLES);
+  }
+
   public boolean isInitial() {
     return highestTable.equals(BEFORE_ALL_TABLES) && current == null;
   }
