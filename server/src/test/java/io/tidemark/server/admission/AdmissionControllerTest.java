@@ -131,6 +131,7 @@ class AdmissionControllerTest {
     List<Subscriber> live = simulation.addSubscribers(150, "key", 0);
     simulation.runSeconds(5);
     simulation.stallRandomly(30);
+    simulation.runSeconds(1);
     // Its credit allows little more than the rate of the log, like that of a starved consumer.
     simulation.addSubscribers(1, "key", FAR_BEHIND).get(0).creditBytes = 2 << 10;
 
@@ -138,6 +139,22 @@ class AdmissionControllerTest {
       simulation.runSeconds(1);
       assertThat(live).allMatch(subscriber -> subscriber.getLag() < 300);
     }
+  }
+
+  @Test
+  void limitGrowsQuicklyWhileTheMachineKeepsStalling() {
+    simulation.linkRate = 20 * LIVE_RATE;
+    simulation.runSeconds(2);
+    simulation.addSubscribers(20, "key", FAR_BEHIND);
+    simulation.runSeconds(20);
+    simulation.linkRate = 10 * LIVE_RATE;
+    simulation.runSeconds(2);
+
+    simulation.linkRate = 1000 * LIVE_RATE;
+    simulation.stallRandomly(30);
+    simulation.runSeconds(2);
+
+    assertThat(simulation.controller.scheduler.getRateLimit()).isGreaterThan(100 * LIVE_RATE);
   }
 
   @Test
@@ -157,6 +174,35 @@ class AdmissionControllerTest {
     simulation.runSeconds(5);
 
     assertThat(subscribers).allMatch(subscriber -> subscriber.getLag() < LIVE_LAG);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 2500", "2000, 5000", "2000, 10000"})
+  void gainsOnTheLogBesideRecurringDelaysWithAnotherCause(int delayedMs, int periodMs) {
+    List<Subscriber> subscribers = simulation.addSubscribers(150, "key", 0);
+    simulation.linkRate = 1.5 * 150 * LIVE_RATE;
+    simulation.runSeconds(5);
+    subscribers.forEach(subscriber -> subscriber.creditBytes = 0);
+    simulation.runSeconds(10);
+    int[] timeMs = {0};
+    simulation.stepAction = () -> timeMs[0]++;
+    simulation.foreignDelayNs = () -> timeMs[0] % periodMs < delayedMs ? 15 * MS : MS;
+    subscribers.forEach(subscriber -> subscriber.creditBytes = 256 << 10);
+
+    assertThat(simulation.runSeconds(60).receivedRate()).isGreaterThan(150 * LIVE_RATE);
+  }
+
+  @Test
+  void countsASubscriberOfBulkTransactionsAsLive() {
+    Subscriber subscriber = simulation.addSubscribers(1, "key", 0).get(0);
+    int[] timeMs = {0};
+    simulation.stepAction =
+        () -> {
+          simulation.gatePosition += ++timeMs[0] % 100 == 0 ? 2500 : 0;
+          assertThat(subscriber.subscription.isBehind()).isFalse();
+        };
+    simulation.runSeconds(5);
+    assertThat(subscriber.eventCount).isGreaterThan(49 * 2500);
   }
 
   @Test
