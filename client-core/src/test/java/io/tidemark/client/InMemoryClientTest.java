@@ -62,7 +62,9 @@ class InMemoryClientTest {
       admin.resumeGroup("index").join();
       Conditions.waitUntil(
           "the backfill ends",
-          () -> admin.listGroups(null).join().groups().stream().allMatch(status -> status.snapshot() == null));
+          () ->
+              admin.listGroups(null).join().groups().stream()
+                  .allMatch(status -> status.snapshot() == null));
     }
     assertThat(handled).containsExactly("UPDATE (1)", "READ (1)");
   }

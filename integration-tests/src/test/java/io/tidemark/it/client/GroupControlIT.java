@@ -193,7 +193,8 @@ class GroupControlIT {
           "rows are committed", () -> getStatus("extended").snapshot().rowCount() > 0);
     }
     cluster
-        .runCommand("groups", "set-tables", "extended", "--table=shop.customers", "--table=shop.notes")
+        .runCommand(
+            "groups", "set-tables", "extended", "--table=shop.customers", "--table=shop.notes")
         .assertSuccess();
 
     try (GroupConsumer member =

@@ -34,8 +34,11 @@ public final class ConversionSummary {
   private final Map<TableName, List<LoggedConversion>> entriesByTable = new HashMap<>();
 
   private ConversionSummary(
-      ConversionEvictions evictions, NameChanges nameChanges, long omittedPosition, List<LoggedConversion> entries) {
-this.nameChanges = nameChanges;
+      ConversionEvictions evictions,
+      NameChanges nameChanges,
+      long omittedPosition,
+      List<LoggedConversion> entries) {
+    this.nameChanges = nameChanges;
     this.evictions = evictions;
     this.omittedPosition = omittedPosition;
     this.entries = List.copyOf(entries);
@@ -48,7 +51,8 @@ this.nameChanges = nameChanges;
 
   /** Returns the summary of unknown transactions through {@code lastPosition}. */
   public static ConversionSummary createUnknown(long lastPosition) {
-    return new ConversionSummary(ConversionEvictions.NONE, NameChanges.createUnknown(lastPosition), lastPosition, List.of());
+    return new ConversionSummary(
+        ConversionEvictions.NONE, NameChanges.createUnknown(lastPosition), lastPosition, List.of());
   }
 
   /** Returns the conversions of all tables in log order. */
@@ -108,7 +112,8 @@ this.nameChanges = nameChanges;
   /** Returns this summary with the DDL at {@code position}, whose conversions can be unknown. */
   public ConversionSummary extendBy(long position, @Nullable List<ColumnConversion> conversions) {
     if (conversions == null) {
-      return new ConversionSummary(evictions, nameChanges.extendBy(position, null), position, entries);
+      return new ConversionSummary(
+          evictions, nameChanges.extendBy(position, null), position, entries);
     }
     if (conversions.isEmpty()) {
       return this;
@@ -122,7 +127,7 @@ this.nameChanges = nameChanges;
     long evictedPosition = evictedCount == 0 ? 0 : extended.get(evictedCount - 1).position;
     return new ConversionSummary(
         evictions.extendBy(extended.subList(0, evictedCount)),
-nameChanges.extendBy(position, conversions),
+        nameChanges.extendBy(position, conversions),
         extended.size() == entries.size() + conversions.size()
             ? Math.max(omittedPosition, evictedPosition)
             : position,

@@ -14,7 +14,8 @@ final class OffsetRedaction {
 
   /**
    * Returns {@code offset}, or the start of a new snapshot if it is a cursor that names a table
-   * that {@code principal} may not read, or was not issued under its column lists. Resuming from the result omits no row.
+   * that {@code principal} may not read, or was not issued under its column lists. Resuming from
+   * the result omits no row.
    */
   static @Nullable String redactOffset(@Nullable String offset, Principal principal) {
     if (offset == null
@@ -32,7 +33,9 @@ final class OffsetRedaction {
     boolean isAllowed =
         Stream.concat(Stream.of(state.highestTable()), state.rescanTables().stream())
             .allMatch(table -> table.table().isEmpty() || principal.canRead(table));
-    isAllowed &= state.current() == null || principal.markSelectionHash(state.selectionHash()) == state.selectionHash();
+    isAllowed &=
+        state.current() == null
+            || principal.markSelectionHash(state.selectionHash()) == state.selectionHash();
     return isAllowed ? offset : StartPosition.snapshotAfter(cursor.getLogToken()).toString();
   }
 }

@@ -21,7 +21,7 @@ import java.util.Objects;
 final class CheckpointCodec {
   private final Map<ByteBuffer, Catalog> catalogsByEncoding = new HashMap<>();
   private final Map<ColumnConversion, ColumnConversion> internedConversions = new HashMap<>();
-private final Map<NameChanges.Change, NameChanges.Change> internedChanges = new HashMap<>();
+  private final Map<NameChanges.Change, NameChanges.Change> internedChanges = new HashMap<>();
 
   static byte[] encodeCheckpoint(Checkpoint checkpoint) {
     LogState state = checkpoint.state();
@@ -49,7 +49,7 @@ private final Map<NameChanges.Change, NameChanges.Change> internedChanges = new 
     }
     state.conversions().writeTo(output);
     state.prefix().commitTimes().writeSteps(output);
-state.conversions().getNameChanges().writeTo(output);
+    state.conversions().getNameChanges().writeTo(output);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -75,7 +75,11 @@ state.conversions().getNameChanges().writeTo(output);
             : ConversionSummary.createUnknown(position);
     var prefix =
         new PrefixSummary(position, gtidSet, CommitTimes.readSteps(input, maxCommitTimeMicros));
-conversions = conversions.withNameChanges(input.isReadable() ? NameChanges.readFrom(input, internedChanges) : NameChanges.createUnknown(position));
+    conversions =
+        conversions.withNameChanges(
+            input.isReadable()
+                ? NameChanges.readFrom(input, internedChanges)
+                : NameChanges.createUnknown(position));
     LogState state =
         new LogState(lastId, nextSequence, genesis, catalog, prefix, 0, prepared, conversions);
     return new Checkpoint(state, creationTimeMillis, snapshots);

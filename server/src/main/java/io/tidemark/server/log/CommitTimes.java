@@ -65,13 +65,13 @@ record CommitTimes(long runMaxMicros, List<ClockStep> steps) {
 
   /** Appends the steps to a checkpoint. */
   void writeSteps(ByteBuf output) {
-      output.writeLong(runMaxMicros).writeInt(steps.size());
-      steps.forEach(
-          step ->
-              output
-                  .writeLong(step.position())
-                  .writeLong(step.fromMicros())
-                  .writeLong(step.toMicros()));
+    output.writeLong(runMaxMicros).writeInt(steps.size());
+    steps.forEach(
+        step ->
+            output
+                .writeLong(step.position())
+                .writeLong(step.fromMicros())
+                .writeLong(step.toMicros()));
   }
 
   /** Reads the optional steps of a checkpoint whose highest commit time is {@code maxMicros}. */

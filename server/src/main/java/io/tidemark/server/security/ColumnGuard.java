@@ -101,10 +101,11 @@ public record ColumnGuard(Principal principal, CommittedLog log, int shard) {
     ConversionSummary summary = log.getConversions();
     ColumnList list = principal.findColumnList(table);
     if (list == null) {
-      return !summary.getNameChanges().mayHaveUnknownChange(grantPosition, position) && !mayHaveListedRows(summary, table, grantPosition, position, new HashSet<>());
+      return !summary.getNameChanges().mayHaveUnknownChange(grantPosition, position)
+          && !mayHaveListedRows(summary, table, grantPosition, position, new HashSet<>());
     }
     return !summary.hasEvictionAfter(table, afterPosition)
- && !summary.getNameChanges().mayHaveChange(table, afterPosition, lastPosition)
+        && !summary.getNameChanges().mayHaveChange(table, afterPosition, lastPosition)
         && summary.listEntries(table, afterPosition, lastPosition).stream()
             .noneMatch(entry -> reassignsColumn(entry.conversion(), list));
   }
@@ -142,7 +143,8 @@ public record ColumnGuard(Principal principal, CommittedLog log, int shard) {
       long lastPosition,
       Set<TableName> visited) {
     long evictedPosition = Math.min(lastPosition, summary.getEvictedPosition());
-    if (principal.findColumnList(table) != null || summary.getNameChanges().mayHaveChange(table, afterPosition, evictedPosition)) {
+    if (principal.findColumnList(table) != null
+        || summary.getNameChanges().mayHaveChange(table, afterPosition, evictedPosition)) {
       return true;
     }
     for (LoggedConversion entry : summary.listEntries(table, afterPosition, lastPosition)) {

@@ -6,6 +6,7 @@ import io.tidemark.protocol.TableSelection;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.TokenSet;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.snapshot.ScanState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import io.tidemark.protocol.snapshot.ScanState;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -215,7 +215,11 @@ final class SnapshotScanner {
       state = state.completeTable();
     }
     if (state.hasOtherSelection(selectionHash)) {
-      state = state.addRescanTables(state.isBackfill() ? state.rescanTables() : listTables(connection).headSet(state.highestTable(), true));
+      state =
+          state.addRescanTables(
+              state.isBackfill()
+                  ? state.rescanTables()
+                  : listTables(connection).headSet(state.highestTable(), true));
     }
     state = state.withSelection(selectionHash);
   }

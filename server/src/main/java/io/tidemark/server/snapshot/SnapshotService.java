@@ -140,7 +140,10 @@ public final class SnapshotService implements SnapshotSource, AutoCloseable {
       // The API key selects the tables. A scan of all tables has delivered those too.
       boolean isSubset = !state.hasOtherSelection(selectionHash);
       selectionHash = ScanState.hashSelection(request.principal().getTablePatterns());
-      state = isSubset ? state.withSelection(request.principal().markSelectionHash(selectionHash)) : state;
+      state =
+          isSubset
+              ? state.withSelection(request.principal().markSelectionHash(selectionHash))
+              : state;
     }
     ColumnGuard guard = ColumnGuard.create(request.principal(), log, startToken.shard());
     var scanner =

@@ -36,7 +36,8 @@ class ColumnGuardTest {
     ColumnGuard guard =
         createGuard(
             ConversionSummary.EMPTY
-                .extendBy(5, List.of(createRename(LISTED, UNLISTED), createRename(UNLISTED, LISTED)))
+                .extendBy(
+                    5, List.of(createRename(LISTED, UNLISTED), createRename(UNLISTED, LISTED)))
                 .extendBy(8, evicting));
     ColumnGuard unaffected = createGuard(ConversionSummary.EMPTY.extendBy(8, evicting));
 
