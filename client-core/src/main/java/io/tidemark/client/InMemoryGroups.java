@@ -160,6 +160,6 @@ final class InMemoryGroups {
         null,
         group.select,
         group.control.equals(GroupControl.NONE) ? null : group.control,
-        GroupStatus.Snapshot.fromOffset(group.offset));
+        ScanState.findProgress(group.offset));
   }
 }

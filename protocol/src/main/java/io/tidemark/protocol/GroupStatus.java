@@ -1,7 +1,6 @@
 package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.tidemark.protocol.snapshot.ScanState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,20 +74,6 @@ public record GroupStatus(
    * @param estimatedRowCount MySQL's estimate of the total, or 0 before the scan has made one
    */
   public record Snapshot(long rowCount, long estimatedRowCount) {
-    /** Returns the progress at {@code offset}, or null if no snapshot is unfinished there. */
-    public static @Nullable Snapshot fromOffset(@Nullable String offset) {
-      if (offset == null
-          || !(StartPosition.parse(offset) instanceof StartPosition.AfterCursor resume)) {
-        return null;
-      }
-      try {
-        ScanState state = ScanState.fromCursor(resume.cursor());
-        return new Snapshot(state.rowCount(), state.estimatedRowCount());
-      } catch (TidemarkException malformed) {
-        return new Snapshot(0, 0); // One member's offset must not fail the list of all groups.
-      }
-    }
-
     /** Returns {@code logLag} plus the remaining rows, of which there is at least one. */
     public long addToLag(long logLag) {
       return logLag + Math.max(1, estimatedRowCount - rowCount);

@@ -3,6 +3,7 @@ package io.tidemark.protocol.snapshot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.GroupStatus;
 import io.tidemark.protocol.SnapshotCursor;
 import io.tidemark.protocol.SnapshotProgress;
 import io.tidemark.protocol.StartPosition;
@@ -83,6 +84,21 @@ public record ScanState(
     return state.isUnstarted(table)
         ? start
         : StartPosition.after(state.addRescanTables(List.of(table)).toProgress(token).cursor());
+  }
+
+  /** Returns the progress at {@code offset}, or null if no snapshot is unfinished there. */
+  public static GroupStatus.@Nullable Snapshot findProgress(@Nullable String offset) {
+    if (offset == null
+        || !(StartPosition.parse(offset) instanceof StartPosition.AfterCursor resume)) {
+      return null;
+    }
+    try {
+      ScanState state = fromCursor(resume.cursor());
+      return new GroupStatus.Snapshot(state.rowCount(), state.estimatedRowCount());
+    } catch (TidemarkException malformed) {
+      return new GroupStatus.Snapshot(
+          0, 0); // One member's offset must not fail the list of all groups.
+    }
   }
 
   /** Returns whether only the {@link #rescanTables} are scanned. */

@@ -13,6 +13,7 @@ import io.tidemark.protocol.TableSets;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.protocol.snapshot.ScanState;
 import io.tidemark.protocol.task.GuardedScheduler;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusState;
@@ -331,7 +332,7 @@ public final class GroupService implements AutoCloseable {
 
   private GroupStatus describeGroup(
       GroupCoordinator coordinator, Principal principal, GroupRecord group, @Nullable Long lagMs) {
-    GroupStatus.Snapshot snapshot = GroupStatus.Snapshot.fromOffset(group.offset());
+    GroupStatus.Snapshot snapshot = ScanState.findProgress(group.offset());
     Long lag = offsets.computeLagTransactions(group);
     return new GroupStatus(
         group.group(),
