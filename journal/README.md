@@ -27,6 +27,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Row filters and column selection](decisions/selections.md)
 - [Choosing a replica, and hedged reads](decisions/client-routing.md)
 - [Gateway pools](decisions/gateway-pools.md)
+- [The fan-out on starved machines](decisions/starved-fan-out.md)
 - [Routing by measured delay](decisions/routing-by-delay.md)
 - [Commit stalls](decisions/commit-stalls.md)
 - [Comparing and repairing copies](decisions/compare-and-repair.md)

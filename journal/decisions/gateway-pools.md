@@ -64,6 +64,6 @@ only after 5.7 s: the 2 s of the fallback began after the 3 s in which a silent 
 
 ## Open
 
-- A new consumer starts on the gateways of its zone, however few have registered yet. Only delays then move it to another zone.
+- New consumers [avoid a small pool](starved-fan-out.md#restarts) only if another zone has a larger one.
 - A client keeps its idle connections to the nodes after a fallback.
 - A gateway's live subscriptions are at one replica each, so its consumers see that replica's pauses until it moves.

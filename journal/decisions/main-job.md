@@ -160,7 +160,7 @@ A starved primary passes that limit, and its backlog grows until the handover, w
 Flow control delayed commits for 1.1 s per second, summed over the surviving nodes. Read-backs added little to the commits' delay, and no primary answered one.
 
 **Direct is far worse than in the first table,** at 54 / 12,124. It ran on 4 cores instead of 6, three and a half minutes after the zone's restart, beside the gateways' subscriptions. The slowest shards' replicas had 0.3 to 0.7 idle cores.
-Events were up to 21 s late where commits were at most 6 s late, and primaries answered 8.1 million reads. Whether the admission of consumers that are behind prolonged this is not known.
+Events were up to 21 s late where commits were at most 6 s late, and `bench` [miscounted](starved-fan-out.md) 8.1 million reads as the primaries'. Whether the admission of consumers that are behind prolonged this is not known.
 
 **What stands in the way, in order:**
 1. A shard's commits do not survive a starved machine. Fewer thread hand-offs in the commit path, a handover within about a second of a growing commit queue, and a warm successor would each help. None is measured.
