@@ -47,7 +47,8 @@ public final class KeysCommand {
         names = "--table",
         required = true,
         paramLabel = "PATTERN",
-        description = "A table that the key may read: DB.TABLE, DB.* or *; repeatable.")
+        description =
+            "A table that the key may read: DB.TABLE, DB.TABLE(COLUMN,...), DB.* or *; repeatable.")
     private List<String> tables;
 
     @Option(
@@ -60,9 +61,13 @@ public final class KeysCommand {
     protected void run() throws IOException, InterruptedException {
       checkUsage(outputFile == null || Files.notExists(outputFile), outputFile + " already exists");
       String key = Credentials.generateApiKey();
-      ApiKeyRecord record =
-          parseArgument(() -> new ApiKeyRecord(name, ApiKeys.hashKey(key), tables));
+      ApiKeyRecord record = parseArgument(() -> ApiKeyRecord.create(name, key, tables));
       ClientConfig config = clientConfig.load();
+      if (!record.columnLists().isEmpty()) {
+        record =
+            record.withGrantTokens(
+                ColumnGrants.fetchGrantTokens(config, record.parseColumnLists()));
+      }
       if (outputFile != null) {
         // Fails before the key exists if the file is unwritable, or a concurrent command has it.
         PrivateFiles.createDirectories(PrivateFiles.getDirectory(outputFile));
@@ -110,7 +115,7 @@ public final class KeysCommand {
                   table.addRow(
                       key.name(),
                       shardCount + "/" + config.shards().size(),
-                      String.join(" ", key.tables())));
+                      String.join(" ", key.formatPatterns())));
       printResult(table.toString());
     }
   }

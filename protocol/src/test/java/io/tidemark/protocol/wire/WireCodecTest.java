@@ -112,6 +112,7 @@ class WireCodecTest {
     values.add(new Message.WaitResult(id, TOKEN, text));
     values.add(new Message.DescribeKey(id));
     values.add(new Message.CheckThrottle(id, 47));
+    values.add(new Message.GetCurrentToken(id, 47, 5_000));
     values.add(new Message.ThrottleResult(id, text));
     values.add(new Message.KeyTables(id, List.of(text)));
     values.add(
@@ -132,6 +133,8 @@ class WireCodecTest {
             new GroupStatus.History(5, true, true),
             6L,
             7L,
+            null,
+            null,
             null,
             null);
     values.add(new Message.GroupResult(id, List.of(status)));

@@ -108,6 +108,10 @@ final class NodeSet {
     nodeRouters = routers;
   }
 
+  boolean hasGateways() {
+    return pool.hasGateways();
+  }
+
   boolean hasNodeFallback() {
     return nodeRouters != null;
   }
