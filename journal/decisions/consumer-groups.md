@@ -45,3 +45,15 @@ machine. Seconds from the signal until the other member is the owner:
 | Python over HTTP, every 1 s | 2.53, 2.83, 2.85 | 3.02, 2.97, 3.18 |
 
 The bound is the 3 s session plus one heartbeat interval. The cost of 300 active groups was not measured.
+
+## Pauses, skips and backfills
+
+All three are one log command, which is a compare-and-set on the epoch and fences the owner, as a reset does. A member therefore learns of a change only when it starts a shard, and has no second way to change course.
+
+| Feature | Chosen | Rejected |
+| --- | --- | --- |
+| Pause | The leader assigns the shard to nobody, so released members obey. The command waits out the 3 s lease | Asking the owner to release: it repeats no event, but a dead or blocked owner gives no time at which the pause holds |
+| Skip | The group stores the token, and members omit that event | A reset to the token: it also passes every unhandled event before it, and those of other keys usually exist |
+| Backfill | The offset becomes a snapshot cursor that has passed all tables, and lists one to be scanned again | A second stream with its own offset: its rows would have no order against the changes |
+
+The backfill needed no change of the scanner or the cursor's format. That is also why it has no `where` of its own, and refuses tables without a primary key.

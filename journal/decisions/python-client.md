@@ -38,3 +38,19 @@ The package does not make the consumer measurably faster or slower.
 | --- | --- | --- | --- |
 | Standard library example | 15.3 s | 8.7 s | 5.6 s |
 | Package | 15.3 s | 7.1 s | 5.4 s |
+
+## Throughput
+
+`experiments/python-throughput/measure.py` replays 300,000 inserts of 280 bytes on Python 3.11. Three alternating runs, on a busy machine:
+
+| Client | Events/s | With read-backs | CPU per event with read-backs, µs |
+| --- | --- | --- | --- |
+| A lock, a routing check and a decoder call per line | 56,000 to 63,000 | 30,000 to 35,000 | 30 to 34 |
+| Each of them once per received chunk | 86,000 to 116,000 | 37,000 to 45,000 | 24 to 28 |
+
+**The aim of 70,000 with read-backs is missed.** One process has one interpreter lock, so the limit is 14 µs per event, of which the stream alone takes 9 to 12.
+The read-back's profile is flat: JSON in both directions, httpx's parser, and two requests per batch. Members in several processes scale by shard.
+
+## Batch size
+
+A stopped member had handled 940 events of a batch of 1,000 without a commit. Batches now start at 10 and double while a call is fast. They also double if the time rose by less than half, or a handler with a fixed cost of seconds would stay at 10 events.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.it.support.HttpEventStream;
+import io.tidemark.it.support.Launcher;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
@@ -11,6 +12,8 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.util.ArrayList;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.yaml.snakeyaml.Yaml;
 
 /** Tests run against a node of shard 0, and against a node that forwards to shard 0. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -244,6 +248,35 @@ class HttpApiIT {
         503,
         "NOT_VISIBLE_YET");
     assertError(sendPost(node, "/v1/admin/switchover", "{}"), 403, "PERMISSION_DENIED");
+  }
+
+  /** A route lists its fields or parameters when it refuses an unknown one. */
+  @Test
+  void openApiFileHasExactlyTheFieldsAndParametersOfEachRoute() throws Exception {
+    String text = Files.readString(Path.of(Launcher.PROJECT_DIRECTORY + "/docs/openapi.yaml"));
+    JsonNode paths = Json.MAPPER.valueToTree(new Yaml().<Object>load(text)).get("paths");
+    assertThat(paths.size()).isGreaterThan(15);
+    for (Map.Entry<String, JsonNode> route : paths.properties()) {
+      String path = route.getKey().replace("{table}", "shop.orders");
+      List<String> expectedNames = new ArrayList<>();
+      String response;
+      if (route.getValue().has("post")) {
+        JsonNode schema = route.getValue().at("/post/requestBody").findPath("schema");
+        schema.get("properties").fieldNames().forEachRemaining(expectedNames::add);
+        response = cluster.postJson("s0-b", path, "{\"other\": 1}").body();
+      } else {
+        for (JsonNode parameter : route.getValue().at("/get/parameters")) {
+          if (parameter.get("in").asText().equals("query")) {
+            expectedNames.add(parameter.get("name").asText());
+          }
+        }
+        response =
+            cluster.sendHttpRequest(cluster.newHttpRequest("s0-b", path + "?other=1")).body();
+      }
+      assertThat(response.replaceFirst("(?s).*known: \\[(.*?)].*", "$1").split(", "))
+          .as(path)
+          .containsExactlyInAnyOrderElementsOf(expectedNames);
+    }
   }
 
   @Test
