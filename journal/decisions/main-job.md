@@ -171,3 +171,23 @@ Events were up to 21 s late where commits were at most 6 s late, and `bench` [mi
 ## One shard set with faster handovers
 
 **Question.** Do the earlier handover, the applier's queue and the new flow control shorten the tail and the lost zone on separate machines? Is the direct path's collapse gone with the admission limit's fix?
+
+The layout of the previous set, with 4 cores for writers. One run each, in this order, of two builds that had the first, eager version of the [handover rule](slow-primary.md#handing-over-when-commits-suffer).
+
+| Run | Commit | Event | Read-back | The median second's p99 | Handovers |
+| --- | --- | --- | --- | --- | --- |
+| Gateways, 60 s | 7.4 / 36 | 14 / 53 | 17 / 72 | 64 | 1 |
+| Direct, 20 s | 9.3 / 34 | 15 / 67 | 19 / 105 | 99 | 0 |
+| The floor | 3.5 / 37 | 5.3 / 38 | 7 / 42 | | |
+| Gateways, with at most three Raft batches in flight, 45 s | 6.6 / 62 | 13 / 67 | 16 / 77 | 68 | Two pauses of 0.5 s |
+| `mixed` through gateways | 15 / 60,000 | 54,000 / 110,000 | 57,000 / 111,000 | | |
+
+- **Through gateways the p99 was 1.7 times the floor's,** which was measured two minutes later. A replica's MySQL used 0.3 cores instead of 0.6.
+- **The only seconds above 210 ms were a handover's.** It followed commits of 16 ms, which build no backlog, and cost 600 ms. The rule now waits the longer, the smaller the harm is.
+- **With a zone lost, one shard built a backlog of 24 s.** Its starved node won the election, and the rule refused a handover without a third node. I first blamed the applier and flow control, having taken the starved node for the replica.
+- **`mixed` collapsed in the gateways.** Each took in 72 MB/s of 16 shards and ran out of cores: 1.3 for its upstreams, 0.7 for consumers and 0.75 for the collector. Consumers received almost nothing, 1.5 million reads failed, and no answer was wrong.
+- The direct run had only a quarter of the full size's consumers per replica, so it does not show that the collapse is gone.
+
+## Full size with faster handovers
+
+**Question.** Does the tail of 48 shards, which has three times as many starved machines, come within twice the floor too? Does a lost zone recover when two nodes can hand over, and do the replicas carry 300 consumers again?
