@@ -84,6 +84,19 @@ paths:
             application/json:
               schema: {type: object, properties: {token: {type: string}, mysql_address: {type: string}}}
         default: *error
+  /v1/token:
+    post:
+      operationId: getCurrentToken
+      summary: Returns a token that covers every acknowledged write of a shard.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [shard], properties: {shard: {type: integer}, timeout_ms: {type: integer}}}
+      responses:
+        "200":
+          description: The token
+          content: {application/json: {schema: {type: object, properties: {token: {type: string}}}}}
+        default: *error
   /v1/tables/{table}:
     get:
       operationId: describeTable
