@@ -14,12 +14,14 @@ import java.util.stream.LongStream;
  * Measures each commit from MySQL's write to the binlog to its acknowledgment. That includes flow
  * control and stalls of this node. Both times come from this machine's clock. Thread-safe.
  */
-final class CommitLatency {
+public final class CommitLatency {
+  public static final String METRIC_NAME = "tidemark.commit.latency";
+
   private final Timer timer;
 
   CommitLatency(MeterRegistry registry) {
     timer =
-        Timer.builder("tidemark.commit.latency")
+        Timer.builder(METRIC_NAME)
             .description("Time from a transaction's binlog write to its acknowledgment")
             .serviceLevelObjectives(
                 LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1_000, 5_000)

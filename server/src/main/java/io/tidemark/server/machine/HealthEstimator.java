@@ -1,5 +1,8 @@
 package io.tidemark.server.machine;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.function.ToDoubleFunction;
 import io.tidemark.server.consensus.MachineHealth;
 import io.tidemark.server.consensus.ShardMembers;
 import java.util.ArrayList;
@@ -29,10 +32,26 @@ public final class HealthEstimator {
    */
   private static final double MIN_PING_SHARE = 0.1;
 
+  /** The median of this many samples changes after 750 ms, and not after one or two stalls. */
+  private static final int RECENT_SAMPLE_COUNT = 5;
+
+  /** A sample with fewer commits counts as idle, so a few large transactions are not a queue. */
+  private static final int MIN_COMMIT_COUNT = 5;
+
+  /** The number of acknowledged commits since the node started, and the sum of their latencies. */
+  public record CommitTotals(long count, long latencyNs) {}
+
   private record Sample(
-      long timeNs, long totalDelayNs, CpuCounters counters, long roundTripMicros) {}
+      long timeNs,
+      long totalDelayNs,
+      CpuCounters counters,
+      CommitTotals commits,
+      long roundTripMicros) {}
+
+  private record Interval(double runShare, long commitLatencyMicros) {}
 
   private final List<Sample> samples = new ArrayList<>();
+  private final Deque<Interval> recentIntervals = new ArrayDeque<>();
   private final LongSupplier mysqlRunQueueNs;
   private long totalDelayNs;
   private long samplePingNs;
@@ -66,36 +85,68 @@ public final class HealthEstimator {
    * Returns the health in the window that ends now, or null if that is incomplete or no peer has
    * responded in it.
    */
-  public @Nullable MachineHealth addSample(long nowNs, CpuCounters counters) {
+  public @Nullable MachineHealth addSample(long nowNs, CpuCounters counters, CommitTotals commits) {
     // Linux can schedule MySQL in another group than the JVM, with run queues of its own.
     if (samplePingNs >= MIN_PING_SHARE * SAMPLE_INTERVAL_NS) {
       totalDelayNs += Math.max(0, samplePingNs - mysqlRunQueueNs.getAsLong());
     }
     samplePingNs = 0;
-    samples.add(new Sample(nowNs, totalDelayNs, counters, minRoundTripMicros));
+    var last = new Sample(nowNs, totalDelayNs, counters, commits, minRoundTripMicros);
+    if (!samples.isEmpty()) {
+      addInterval(samples.get(samples.size() - 1), last);
+    }
+    samples.add(last);
     minRoundTripMicros = Long.MAX_VALUE;
     while (samples.size() > 1 && nowNs - samples.get(1).timeNs() >= WINDOW_NS) {
       samples.remove(0);
     }
     Sample first = samples.get(0);
-    long durationNs = nowNs - first.timeNs();
     // The minimum omits the delays of queues, which load causes.
     long roundTripMicros = samples.stream().mapToLong(Sample::roundTripMicros).min().orElseThrow();
-    if (durationNs < WINDOW_NS || roundTripMicros == Long.MAX_VALUE) {
+    if (nowNs - first.timeNs() < WINDOW_NS || roundTripMicros == Long.MAX_VALUE) {
       return null;
     }
-    CpuCounters start = first.counters();
+    return new MachineHealth(
+        computeRunShare(first, last),
+        computeUnstalledShare(first, last),
+        computeMedian(Interval::runShare),
+        roundTripMicros,
+        (long) computeMedian(interval -> (double) interval.commitLatencyMicros()));
+  }
+
+  private void addInterval(Sample first, Sample last) {
+    long commitCount = last.commits().count() - first.commits().count();
+    long latencyNs = last.commits().latencyNs() - first.commits().latencyNs();
+    recentIntervals.add(
+        new Interval(
+            computeRunShare(first, last),
+            commitCount < MIN_COMMIT_COUNT
+                ? 0
+                : TimeUnit.NANOSECONDS.toMicros(latencyNs / commitCount)));
+    if (recentIntervals.size() > RECENT_SAMPLE_COUNT) {
+      recentIntervals.remove();
+    }
+  }
+
+  private double computeMedian(ToDoubleFunction<Interval> value) {
+    return recentIntervals.stream().mapToDouble(value).sorted().toArray()[recentIntervals.size() / 2];
+  }
+
+  private static double computeRunShare(Sample first, Sample last) {
+    long stealNs = last.counters().stealNs() - first.counters().stealNs();
+    double demandNs =
+        Math.max(
+            MIN_DEMAND_CORES * (last.timeNs() - first.timeNs()),
+            (double) (stealNs + last.counters().busyNs() - first.counters().busyNs()));
+    return computeUnstalledShare(first, last) * (1 - stealNs / demandNs);
+  }
+
+  private static double computeUnstalledShare(Sample first, Sample last) {
     double loadDelayNs =
-        RUN_QUEUE_FACTOR * (counters.runQueueNs() - start.runQueueNs())
-            + counters.garbageCollectionNs()
-            - start.garbageCollectionNs();
-    double stallShare = Math.max(0, totalDelayNs - first.totalDelayNs() - loadDelayNs) / durationNs;
-    long stealNs = counters.stealNs() - start.stealNs();
-    double stealShare =
-        stealNs
-            / Math.max(
-                MIN_DEMAND_CORES * durationNs,
-                (double) (stealNs + counters.busyNs() - start.busyNs()));
-    return new MachineHealth(Math.max(0, 1 - stallShare) * (1 - stealShare), roundTripMicros);
+        RUN_QUEUE_FACTOR * (last.counters().runQueueNs() - first.counters().runQueueNs())
+            + last.counters().garbageCollectionNs()
+            - first.counters().garbageCollectionNs();
+    double stallNs = Math.max(0, last.totalDelayNs() - first.totalDelayNs() - loadDelayNs);
+    return Math.max(0, 1 - stallNs / (last.timeNs() - first.timeNs()));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.server.machine;
 
+import io.micrometer.core.instrument.Timer;
+import io.tidemark.server.capture.CommitLatency;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.control.AdminSession;
@@ -33,9 +35,11 @@ public final class MachineProbe implements AutoCloseable {
   private final Consensus consensus;
   private final AdminSession session;
   private final Duration mysqlTimeout;
+  private final MeterRegistry registry;
   private final HealthEstimator estimator;
   private final Thread thread = TaskGuard.createThread("machine-probe", this::runProbes);
   private volatile boolean isClosed;
+  private @Nullable Timer commitTimer;
   private @Nullable Connection connection;
   private long connectTimeNs = System.nanoTime();
 
@@ -43,6 +47,7 @@ public final class MachineProbe implements AutoCloseable {
       Consensus consensus, SupervisedMysql mysql, Duration mysqlTimeout, MeterRegistry registry) {
     this.consensus = consensus;
     this.mysqlTimeout = mysqlTimeout;
+    this.registry = registry;
     session = new AdminSession(mysql.getEndpoint());
     var runQueues = new ProcessRunQueues();
     estimator =
@@ -95,8 +100,19 @@ public final class MachineProbe implements AutoCloseable {
     estimator.recordProbe(
         Math.max(0, wakeTimeNs - startNs - sleepNs), nowNs - wakeTimeNs, consensus.getMembers());
     if (estimator.isSampleDue(nowNs)) {
-      consensus.getLocalState().setHealth(estimator.addSample(nowNs, CpuCounters.readCounters()));
+      consensus.getLocalState().setHealth(estimator.addSample(nowNs, CpuCounters.readCounters(), readCommitTotals()));
     }
+  }
+
+  /** The timer exists from the node's first promotion on. */
+  private HealthEstimator.CommitTotals readCommitTotals() {
+    if (commitTimer == null) {
+      commitTimer = registry.find(CommitLatency.METRIC_NAME).timer();
+    }
+    return commitTimer == null
+        ? new HealthEstimator.CommitTotals(0, 0)
+        : new HealthEstimator.CommitTotals(
+            commitTimer.count(), (long) commitTimer.totalTime(TimeUnit.NANOSECONDS));
   }
 
   /** Without a connection, the probes measure only the JVM. */

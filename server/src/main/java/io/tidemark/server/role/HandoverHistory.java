@@ -14,11 +14,11 @@ import java.util.concurrent.TimeUnit;
 final class HandoverHistory {
   private static final long RETENTION_NS = TimeUnit.HOURS.toNanos(1);
 
-  /** The least time from a handover to the next. It doubles with each one in the history. */
-  private static final long MIN_BACKOFF_NS = TimeUnit.SECONDS.toNanos(30);
-
-  /** Leaves the backoff below the retention. */
-  private static final int MAX_DOUBLING_COUNT = 6;
+  /**
+   * A handover needs the n-th latest one to be n * n times this old. That permits 3 in 36 s, and 30
+   * in an hour.
+   */
+  private static final long MIN_INTERVAL_NS = TimeUnit.SECONDS.toNanos(4);
 
   private record Entry(String nodeId, long timeNs) {}
 
@@ -61,8 +61,13 @@ final class HandoverHistory {
   }
 
   boolean permitsHandover(long nowNs) {
-    return entriesByTerm.isEmpty()
-        || nowNs - entriesByTerm.lastEntry().getValue().timeNs()
-            >= MIN_BACKOFF_NS << Math.min(entriesByTerm.size() - 1, MAX_DOUBLING_COUNT);
+    long rank = 0;
+    for (Entry entry : entriesByTerm.descendingMap().values()) {
+      rank++;
+      if (nowNs - entry.timeNs() < rank * rank * MIN_INTERVAL_NS) {
+        return false;
+      }
+    }
+    return true;
   }
 }

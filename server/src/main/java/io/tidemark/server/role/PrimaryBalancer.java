@@ -37,11 +37,22 @@ final class PrimaryBalancer {
   /** Each move doubles the wait for the next, in case the preferred node fails as the primary. */
   private static final int MAX_DOUBLING_COUNT = 6;
 
+  /** The pause of a move leaves a busy shard with a queue, so it waits this many times as long. */
+  private static final int BUSY_WAIT_FACTOR = 30;
+
+  /** A busy shard moves to no machine whose run share is lower by more than this. */
+  private static final double MAX_BUSY_RUN_SHARE_LOSS = 0.1;
+
+  private static final Duration RATE_INTERVAL = Duration.ofSeconds(5);
+
   private final RoleContext context;
   private final SwitchoverHold hold;
   private @Nullable Switchover switchover;
   private Deadline attemptDeadline;
   private Deadline fastDeadline;
+  private Deadline rateDeadline;
+  private long ratePosition;
+  private boolean isBusy;
   private long stableSinceNs;
   private long lastMoveNs;
   private int recentMoveCount;
@@ -53,6 +64,7 @@ final class PrimaryBalancer {
     hold = new SwitchoverHold(context);
     attemptDeadline = context.startDeadline(Duration.ZERO);
     fastDeadline = attemptDeadline;
+    rateDeadline = attemptDeadline;
     stableSinceNs = attemptDeadline.timeNs();
     lastMoveNs = stableSinceNs;
   }
@@ -95,6 +107,7 @@ final class PrimaryBalancer {
     context
         .getLocalState()
         .setPlacement(new PlacementStatus(isPreferred, hold.updateHold(placement)));
+    measureCommitRate(placement.settings().busyCommitRate());
     if (!(state instanceof Primary) || !areAllNodesReady()) {
       stableSinceNs = context.clockNs().getAsLong();
     }
@@ -166,8 +179,8 @@ final class PrimaryBalancer {
     if (hold.isHeld()) {
       return "for placement.switchover_hold";
     }
-    if (nowNs - stableSinceNs
-        < balanceAfter.toNanos() << Math.min(recentMoveCount, MAX_DOUBLING_COUNT)) {
+    long minStableNs = balanceAfter.toNanos() << Math.min(recentMoveCount, MAX_DOUBLING_COUNT);
+    if (nowNs - stableSinceNs < minStableNs) {
       return "until all nodes have served for a while, on one MySQL version";
     }
     if (target == null) {
@@ -176,7 +189,19 @@ final class PrimaryBalancer {
     if (wasSlowPrimary(target.nodeId())) {
       return "because it was replaced for being slow";
     }
+    if (isBusy && nowNs - stableSinceNs < BUSY_WAIT_FACTOR * minStableNs) {
+      return "while the shard is busy";
+    }
     return fastDeadline.hasPassed() ? null : "while its machine is slower";
+  }
+
+  private void measureCommitRate(int busyCommitRate) {
+    if (rateDeadline.hasPassed()) {
+      long position = context.getLog().getLastPosition();
+      isBusy = position - ratePosition >= busyCommitRate * RATE_INTERVAL.toSeconds();
+      ratePosition = position;
+      rateDeadline = context.startDeadline(RATE_INTERVAL);
+    }
   }
 
   /** A move to a newer MySQL series could not be undone, so an upgrade must be complete. */
@@ -200,7 +225,8 @@ final class PrimaryBalancer {
     MachineHealth targetHealth = target.state().health();
     return localHealth == null
         || targetHealth == null
-        || SlowPrimaryPolicy.hasAdvantage(localHealth, targetHealth);
+        || SlowPrimaryPolicy.hasAdvantage(localHealth, targetHealth)
+        || (isBusy && targetHealth.runShare() < localHealth.runShare() - MAX_BUSY_RUN_SHARE_LOSS);
   }
 
   private boolean wasSlowPrimary(String nodeId) {

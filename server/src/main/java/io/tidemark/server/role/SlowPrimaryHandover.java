@@ -1,5 +1,6 @@
 package io.tidemark.server.role;
 
+import java.util.Optional;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.consensus.HandoverStatus;
@@ -128,16 +129,24 @@ final class SlowPrimaryHandover {
     if (primaryTerm != consensus.term() || localHealth == null || leaderHealth == null) {
       return null;
     }
+    Optional<PeerStatus> third =
+        members
+            .listLivePeers()
+            .filter(peer -> !peer.equals(leader) && peer.role() == NodeRole.REPLICA)
+            .findAny();
     boolean isCandidate =
         isCurrent(leader)
             && state instanceof Replica
             && local.quarantineRank() == 0
-            && members
-                .listLivePeers()
-                .anyMatch(peer -> !peer.equals(leader) && peer.role() == NodeRole.REPLICA)
+            && third.isPresent()
             && !context.getSeriesPolicy().isOnlyUpgradedNode(context.nodeId());
     return new SlowPrimaryPolicy.Observation(
-        leader.nodeId(), leaderHealth, localHealth, isCandidate);
+        leader.nodeId(),
+        leaderHealth,
+        localHealth,
+        isCandidate,
+        third.map(PeerStatus::nodeId).orElse(null),
+        third.map(peer -> peer.state().health()).orElse(null));
   }
 
   private boolean isCurrent(PeerStatus leader) {

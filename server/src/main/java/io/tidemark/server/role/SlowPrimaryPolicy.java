@@ -23,12 +23,15 @@ final class SlowPrimaryPolicy {
    *
    * @param isCandidate whether the local node is a current replica without marks, and the third
    *     node can form a quorum with it
+   * @param thirdId the other replica, or null
+   * @param thirdHealth that replica's health, or null
    */
   record Observation(
       String primaryId,
       MachineHealth primaryHealth,
       MachineHealth localHealth,
-      boolean isCandidate) {}
+      boolean isCandidate,
+ @Nullable String thirdId, @Nullable MachineHealth thirdHealth) {}
 
   private static final double MIN_RUN_SHARE_RATIO = 1.5;
   private static final double MIN_RUN_SHARE_GAIN = 0.2;
@@ -43,10 +46,25 @@ final class SlowPrimaryPolicy {
   private static final double MAX_DEPOSED_RUN_SHARE = 0.25;
 
   /**
-   * A node that was a slow primary itself waits this much longer, so that the other replica asks
-   * first.
+   * Commits are slow from this latency plus two round trips. The mean in a fleet was 3 to 9 ms on
+   * machines without much steal time.
    */
-  private static final long FORMER_PRIMARY_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MIN_SLOW_COMMIT_MICROS = 8_000;
+
+  /** While commits are slow, this much more run share justifies a handover. */
+  private static final double MIN_URGENT_RUN_SHARE_GAIN = 0.25;
+
+  /** Slow commits add evidence this many times as fast, because the writers' queue grows. */
+  private static final int URGENCY_FACTOR = 25;
+
+  /** The replica that is the worse successor waits this much longer, so that the other asks first. */
+  private static final long SECOND_CHOICE_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Replicas whose run shares differ by less are equally good successors. */
+  private static final double RUN_SHARE_TOLERANCE = 0.1;
+
+  /** Is subtracted from the run share of a successor that was a slow primary itself. */
+  private static final double FORMER_PRIMARY_PENALTY = 0.15;
 
   /** A request is withdrawn below this share of the evidence that it needed. */
   private static final double WITHDRAWAL_SHARE = 0.6;
@@ -65,10 +83,14 @@ final class SlowPrimaryPolicy {
   private long lastStepNs;
   private long observedTerm;
   private long evidenceNs;
+
+  /** How long this node has deferred its request to the other replica. */
+  private long waitNs;
+
   private HandoverStatus.@Nullable Handover request;
   private long requestTimeNs;
 
-  /** {@code timeout} is how long the primary must have been slower. */
+  /** {@code timeout} is how long the primary must have been slower while commits are not slow. */
   SlowPrimaryPolicy(String nodeId, Duration timeout, HandoverHistory history) {
     timeoutNs = timeout.toNanos();
     this.nodeId = nodeId;
@@ -76,22 +98,37 @@ final class SlowPrimaryPolicy {
   }
 
   /**
-   * Returns whether a primary on a machine with {@code candidate} would be much faster than with
-   * {@code primary}, and in no respect much slower.
+   * Returns whether {@code primary} is stalled or distant, and {@code candidate} is much faster and
+   * in no respect much slower. Steal time alone never makes this true: it can be harmless.
    */
   static boolean isMuchFaster(MachineHealth candidate, MachineHealth primary) {
-    return hasAdvantage(candidate, primary) && !hasAdvantage(primary, candidate);
+    boolean isLessStalled =
+        isMuchHigher(candidate.unstalledShare(), primary.unstalledShare())
+            && isMuchHigher(candidate.runShare(), primary.runShare());
+    return (isLessStalled || isMuchCloser(candidate, primary)) && !hasAdvantage(primary, candidate);
+  }
+
+  /** Returns whether {@code primary} commits slowly on a machine that is slower than {@code candidate}. */
+  static boolean isUrgent(MachineHealth candidate, MachineHealth primary) {
+    return primary.commitLatencyMicros() >= MIN_SLOW_COMMIT_MICROS + 2 * candidate.roundTripMicros()
+        && candidate.computeMinRunShare() >= primary.recentRunShare() + MIN_URGENT_RUN_SHARE_GAIN
+        && !isMuchCloser(primary, candidate);
   }
 
   /** Returns whether {@code first} is much faster than {@code second} in some respect. */
   static boolean hasAdvantage(MachineHealth first, MachineHealth second) {
-    return first.runShare()
-            >= Math.max(
-                MIN_RUN_SHARE_RATIO * second.runShare(), second.runShare() + MIN_RUN_SHARE_GAIN)
-        || second.roundTripMicros()
-            >= Math.max(
-                MIN_ROUND_TRIP_RATIO * first.roundTripMicros(),
-                first.roundTripMicros() + MIN_ROUND_TRIP_GAIN_MICROS);
+    return isMuchHigher(first.runShare(), second.runShare()) || isMuchCloser(first, second);
+  }
+
+  private static boolean isMuchHigher(double firstShare, double secondShare) {
+    return firstShare >= Math.max(MIN_RUN_SHARE_RATIO * secondShare, secondShare + MIN_RUN_SHARE_GAIN);
+  }
+
+  private static boolean isMuchCloser(MachineHealth first, MachineHealth second) {
+    return second.roundTripMicros()
+        >= Math.max(
+            MIN_ROUND_TRIP_RATIO * first.roundTripMicros(),
+            first.roundTripMicros() + MIN_ROUND_TRIP_GAIN_MICROS);
   }
 
   /**
@@ -109,24 +146,30 @@ final class SlowPrimaryPolicy {
       }
       observedTerm = term;
       evidenceNs = 0;
+      waitNs = 0;
       request = null;
     }
     boolean isSlower =
         observation != null && isMuchFaster(observation.localHealth(), observation.primaryHealth());
-    long thresholdNs = timeoutNs + (history.hasHandoverFrom(nodeId) ? FORMER_PRIMARY_DELAY_NS : 0);
+    boolean isUrgent =
+        observation != null && isUrgent(observation.localHealth(), observation.primaryHealth());
     evidenceNs =
-        isSlower
-            ? Math.min(thresholdNs, evidenceNs + elapsedNs)
+        isSlower || isUrgent
+            ? Math.min(timeoutNs, evidenceNs + (isUrgent ? URGENCY_FACTOR : 1) * elapsedNs)
             : Math.max(0, evidenceNs - DECAY_FACTOR * elapsedNs);
-    if (evidenceNs < WITHDRAWAL_SHARE * thresholdNs) {
+    if (evidenceNs < WITHDRAWAL_SHARE * timeoutNs) {
       request = null;
+      waitNs = 0;
     }
     if (observation == null || !observation.isCandidate()) {
       return Action.NONE;
     }
-    if (request == null && evidenceNs == thresholdNs && history.permitsHandover(nowNs)) {
-      request = new HandoverStatus.Handover(observation.primaryId(), term, 0);
-      requestTimeNs = nowNs;
+    if (request == null && evidenceNs == timeoutNs && history.permitsHandover(nowNs)) {
+      waitNs += elapsedNs;
+      if (waitNs >= SECOND_CHOICE_DELAY_NS || !isSecondChoice(observation)) {
+        request = new HandoverStatus.Handover(observation.primaryId(), term, 0);
+        requestTimeNs = nowNs;
+      }
     }
     if (request == null) {
       return Action.NONE;
@@ -136,5 +179,19 @@ final class SlowPrimaryPolicy {
             && observation.primaryHealth().runShare() <= MAX_DEPOSED_RUN_SHARE
         ? Action.START_ELECTION
         : Action.REQUEST;
+  }
+
+  private boolean isSecondChoice(Observation observation) {
+    String thirdId = observation.thirdId();
+    MachineHealth thirdHealth = observation.thirdHealth();
+    return thirdId != null
+        && thirdHealth != null
+        && rateSuccessor(thirdId, thirdHealth)
+            > rateSuccessor(nodeId, observation.localHealth()) + RUN_SHARE_TOLERANCE;
+  }
+
+  private double rateSuccessor(String successorId, MachineHealth health) {
+    return health.computeMinRunShare()
+        - (history.hasHandoverFrom(successorId) ? FORMER_PRIMARY_PENALTY : 0);
   }
 }

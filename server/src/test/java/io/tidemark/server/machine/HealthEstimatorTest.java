@@ -1,5 +1,6 @@
 package io.tidemark.server.machine;
 
+import io.tidemark.server.machine.HealthEstimator.CommitTotals;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class HealthEstimatorTest {
   private static final long MILLISECOND_NS = 1_000_000;
+  private static final CommitTotals NO_COMMITS = new CommitTotals(0, 0);
 
   /** The times are milliseconds of each 100 ms. */
   @ParameterizedTest(name = "{0}")
@@ -55,7 +57,7 @@ class HealthEstimatorTest {
             estimator.addSample(
                 100 * scale,
                 new CpuCounters(
-                    runQueueMs * scale, collectionMs * scale, busyMs * scale, stealMs * scale));
+                    runQueueMs * scale, collectionMs * scale, busyMs * scale, stealMs * scale), NO_COMMITS);
       }
     }
 
@@ -70,12 +72,38 @@ class HealthEstimatorTest {
     List<@Nullable MachineHealth> results = new ArrayList<>();
     for (long second = 0; second < 6; second++) {
       estimator.recordProbe(0, 0, createMembers(second == 1 ? 300 : 40_000));
-      results.add(estimator.addSample(second * 1000 * MILLISECOND_NS, new CpuCounters(0, 0, 0, 0)));
+      results.add(estimator.addSample(second * 1000 * MILLISECOND_NS, new CpuCounters(0, 0, 0, 0), NO_COMMITS));
     }
 
-    var near = new MachineHealth(1, 300);
-    var distant = new MachineHealth(1, 40_000);
+    var near = new MachineHealth(1, 1, 1, 300, 0);
+    var distant = new MachineHealth(1, 1, 1, 40_000, 0);
     assertThat(results).containsExactly(null, null, near, near, distant, distant);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 100, 1, 4000", "3, 100, 0.5, 40000", "3, 4, 0.5, 0"})
+  void recentValuesFollowThreeSlowSamples(
+      int slowSampleCount, long commitCount, double expectedRunShare, long expectedLatencyMicros) {
+    var estimator = new HealthEstimator(() -> 0);
+    MachineHealth health = null;
+    long stealNs = 0;
+    long latencyNs = 0;
+    for (long index = 0; index < 20; index++) {
+      boolean isSlow = index >= 20 - slowSampleCount;
+      long nowNs = index * 250 * MILLISECOND_NS;
+      stealNs += isSlow ? 250 * MILLISECOND_NS : 0;
+      latencyNs += commitCount * (isSlow ? 40 : 4) * MILLISECOND_NS;
+      estimator.recordProbe(0, 0, createMembers(300));
+      health =
+          estimator.addSample(
+              nowNs,
+              new CpuCounters(0, 0, nowNs, stealNs),
+              new CommitTotals(index * commitCount, latencyNs));
+    }
+
+    assertThat(requireNonNull(health).recentRunShare()).isEqualTo(expectedRunShare);
+    assertThat(health.commitLatencyMicros()).isEqualTo(expectedLatencyMicros);
+    assertThat(health.unstalledShare()).isEqualTo(1);
   }
 
   @Test

@@ -17,9 +17,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowPrimaryPolicyTest {
   private static final long STEP_NS = 50_000_000;
-  private static final MachineHealth HEALTHY = new MachineHealth(1, 500);
-  private static final MachineHealth SLOW = new MachineHealth(0.4, 500);
-  private static final MachineHealth HARDLY_RUNNING = new MachineHealth(0.1, 500);
+  private static final MachineHealth HEALTHY = createHealth(1, 500);
+  private static final MachineHealth SLOW = createHealth(0.4, 500);
+  private static final MachineHealth HARDLY_RUNNING = createHealth(0.1, 500);
 
   private final HandoverHistory history = new HandoverHistory();
   private final SlowPrimaryPolicy policy =
@@ -47,8 +47,8 @@ class SlowPrimaryPolicyTest {
       boolean isFaster) {
     assertThat(
             SlowPrimaryPolicy.isMuchFaster(
-                new MachineHealth(localShare, localMicros),
-                new MachineHealth(primaryShare, primaryMicros)))
+                createHealth(localShare, localMicros),
+                createHealth(primaryShare, primaryMicros)))
         .isEqualTo(isFaster);
   }
 
@@ -79,23 +79,23 @@ class SlowPrimaryPolicyTest {
   }
 
   @Test
-  void doublesTheIntervalBetweenHandovers() {
+  void lengthensTheIntervalBetweenHandovers() {
     List<Long> handoverSeconds = new ArrayList<>();
     while (nowNs < TimeUnit.HOURS.toNanos(1)) {
-      if (observePrimary(SLOW, 0.05).contains(Action.REQUEST)) {
+      if (observePrimary(createStarvedHealth(0.4, 30), 0.05).contains(Action.REQUEST)) {
         handoverSeconds.add(TimeUnit.NANOSECONDS.toSeconds(nowNs));
         term++;
       }
     }
 
-    assertThat(handoverSeconds).containsExactly(5L, 35L, 95L, 215L, 455L, 935L, 1895L);
+    assertThat(handoverSeconds).startsWith(0L, 4L, 16L, 36L, 64L, 100L).hasSize(30);
   }
 
   @Test
   void formerSlowPrimaryAsksLater() {
     history.addHandover(0, new HandoverStatus.Handover("b", 1, 60_000));
 
-    assertThat(observePrimary(SLOW, 6.9)).containsOnly(Action.NONE);
+    assertThat(observePrimary(SLOW, 5.9)).containsOnly(Action.NONE);
     assertThat(observePrimary(SLOW, 0.2)).contains(Action.REQUEST);
   }
 
@@ -111,13 +111,45 @@ class SlowPrimaryPolicyTest {
     }
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "starved with slow commits, 0.6, 20, true",
+    "starved and idle, 0.4, 0, false",
+    "starved with fast commits, 0.4, 6, false",
+    "overloaded on a machine that is about as good, 0.8, 500, false"
+  })
+  void asksAtOnceOnlyIfStealTimeSlowsCommits(
+      String name, double runShare, long latencyMillis, boolean isRequestExpected) {
+    MachineHealth health = createStarvedHealth(runShare, latencyMillis);
+
+    assertThat(observePrimary(health, 0.25).contains(Action.REQUEST)).as(name).isEqualTo(isRequestExpected);
+    assertThat(observePrimary(health, 600)).containsOnly(isRequestExpected ? Action.REQUEST : Action.NONE);
+  }
+
+  @Test
+  void successorMustBeFasterInBothWindows() {
+    MachineHealth primary = createStarvedHealth(0.5, 30);
+
+    assertThat(SlowPrimaryPolicy.isUrgent(new MachineHealth(0.9, 1, 0.9, 500, 0), primary)).isTrue();
+    assertThat(SlowPrimaryPolicy.isUrgent(new MachineHealth(0.6, 1, 1, 500, 0), primary)).isFalse();
+    assertThat(SlowPrimaryPolicy.isUrgent(new MachineHealth(0.9, 1, 0.6, 500, 0), primary)).isFalse();
+  }
+
+  private static MachineHealth createHealth(double runShare, long roundTripMicros) {
+    return new MachineHealth(runShare, runShare, runShare, roundTripMicros, 0);
+  }
+
+  private static MachineHealth createStarvedHealth(double runShare, long latencyMillis) {
+    return new MachineHealth(runShare, 1, runShare, 500, 1000 * latencyMillis);
+  }
+
   private Set<Action> observePrimary(MachineHealth health, double seconds) {
     Set<Action> actions = EnumSet.noneOf(Action.class);
     for (long index = 0; index < Math.round(seconds * 1e9 / STEP_NS); index++) {
       nowNs += STEP_NS;
       actions.add(
           policy.chooseAction(
-              nowNs, term, new SlowPrimaryPolicy.Observation("a", health, HEALTHY, isCandidate)));
+              nowNs, term, new SlowPrimaryPolicy.Observation("a", health, HEALTHY, isCandidate, "c", HEALTHY)));
     }
     return actions;
   }

@@ -1,5 +1,7 @@
 package io.tidemark.server.simulation;
 
+import io.tidemark.server.machine.CpuCounters;
+import io.tidemark.server.machine.HealthEstimator;
 import io.tidemark.server.consensus.recovery.RecoveryMarker;
 import io.tidemark.server.placement.PlacementSettings;
 import io.tidemark.server.placement.PrimaryPlacement;
@@ -48,6 +50,8 @@ final class Machine {
   @Nullable RecoveryMarker marker;
   @Nullable SimulatedNode node;
   long slowDiskUntilUs;
+  CpuCounters cpuCounters = new CpuCounters(0, 0, 0, 0);
+  HealthEstimator.CommitTotals commitTotals = new HealthEstimator.CommitTotals(0, 0);
   PrimaryPlacement placement;
 
   /** False from the loss of a disk until the node serves again. */

@@ -152,6 +152,20 @@ class PlacementSimulationTest {
     assertThat(getPrimaryZone()).isEqualTo("b");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void busyShardMovesOnceItsLoadFallsOrMuchLater(boolean isLoadFalling) {
+    startShard(0, 1, 1, Map.of("primary_zones", "b", "balance_after", "3s", "busy_commit_rate", "5"));
+    restartNode("b");
+    runForSeconds(80);
+    assertThat(listMoveTimesUs()).isEmpty();
+    assertThat(getNode(getPrimaryZone()).describe()).contains("while the shard is busy");
+
+    workload.isWriting = !isLoadFalling;
+    runForSeconds(isLoadFalling ? 12 : 30);
+    assertThat(getPrimaryZone()).isEqualTo("b");
+  }
+
   @RepeatedTest(SEED_COUNT)
   void waitsForALongTransaction(RepetitionInfo repetition) {
     startShard(0, 1, repetition.getCurrentRepetition(), ZONE_B);

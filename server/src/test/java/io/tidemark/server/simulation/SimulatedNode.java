@@ -89,7 +89,7 @@ final class SimulatedNode {
     if (healthEstimator.isSampleDue(nowNs)) {
       consensus
           .getLocalState()
-          .setHealth(healthEstimator.addSample(nowNs, new CpuCounters(0, 0, 0, 0)));
+          .setHealth(healthEstimator.addSample(nowNs, machine.cpuCounters, machine.commitTotals));
     }
     startProbe();
   }

@@ -97,7 +97,7 @@ final class Simulation {
    * that they meet the moves.
    */
   void drawPlacements() {
-    var settings = new PlacementSettings(List.of(), Duration.ofMillis(20), Duration.ZERO);
+    var settings = new PlacementSettings(List.of(), Duration.ofMillis(20), Duration.ZERO, 500);
     faultDelayUs = scheduler.random.nextLong(10_000_000, 16_000_000);
     for (long timeUs = 0; timeUs < FAULT_PHASE_US; timeUs += 1_500_000) {
       String preferredId = scheduler.drawElement(machines).id;

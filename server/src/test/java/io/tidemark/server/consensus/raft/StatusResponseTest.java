@@ -104,7 +104,7 @@ class StatusResponseTest {
   @Test
   void preservesHealthAndHandovers() {
     var state = new LocalMemberState();
-    state.setHealth(new MachineHealth(0.25, 300));
+    state.setHealth(new MachineHealth(0.25, 0.5, 0.125, 300, 20_000));
     state.setHandover(new HandoverStatus(4, List.of(new HandoverStatus.Handover("a", 3, 1000))));
     var response =
         new StatusResponse(state.getState(), 9, 7, null, 0, Map.of(), Set.of(), Set.of());
