@@ -25,22 +25,24 @@ class StolenCoresSimulationTest {
 
   private static final int RECORDED_WARMUP_SECONDS = 40;
 
+  private record Replay(double lateSeconds, double maxBacklogSeconds, int primaryChangeCount) {}
+
   @Test
   void keepsTheBacklogsOfARecordedFleetShort() throws IOException {
     List<int[]> series = readRecording();
-    List<CommitQueueModel> queues =
+    List<Replay> replays =
         IntStream.range(0, series.size() / 3)
             .parallel()
             .mapToObj(shard -> replayShard(shard, series.subList(3 * shard, 3 * shard + 3)))
             .toList();
 
-    double lateSeconds = queues.stream().mapToDouble(queue -> queue.lateSeconds).sum();
-    int changeCount = queues.stream().mapToInt(queue -> queue.primaryChangeCount).sum();
+    double lateSeconds = replays.stream().mapToDouble(Replay::lateSeconds).sum();
+    int changeCount = replays.stream().mapToInt(Replay::primaryChangeCount).sum();
     System.out.printf(
         "%.0f late shard-seconds, %d primary changes, longest backlog %.2f s%n",
         lateSeconds,
         changeCount,
-        queues.stream().mapToDouble(queue -> queue.maxBacklogSeconds).max().orElseThrow());
+        replays.stream().mapToDouble(Replay::maxBacklogSeconds).max().orElseThrow());
     // One percent of the measured time, so that the 99th percentile is not late.
     assertThat(lateSeconds).isLessThan(0.01 * 48 * 120);
     assertThat(changeCount).isBetween(1, 96);
@@ -82,7 +84,7 @@ class StolenCoresSimulationTest {
     assertThat(queue.primaryChangeCount).isBetween(3, 9);
   }
 
-  private static CommitQueueModel replayShard(int shard, List<int[]> series) {
+  private static Replay replayShard(int shard, List<int[]> series) {
     Simulation simulation = startShard(shard);
     int lastSecond = series.get(0).length - 1;
     ToDoubleBiFunction<Machine, Integer> stealShares =
@@ -94,7 +96,7 @@ class StolenCoresSimulationTest {
     queue.maxBacklogSeconds = 0;
     queue.primaryChangeCount = 0;
     simulation.scheduler.runFor((lastSecond + 1 - RECORDED_WARMUP_SECONDS) * SECOND_US);
-    return queue;
+    return new Replay(queue.lateSeconds, queue.maxBacklogSeconds, queue.primaryChangeCount);
   }
 
   private static Simulation startShard(long seed) {
