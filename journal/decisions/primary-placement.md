@@ -28,6 +28,7 @@ The function starts from the seeds and changes the lowest shard numbers first. S
 | A rolling restart or an outage | All three nodes must have served for a minute. That also warms the target |
 | The handover from a slow primary | Its history excludes the node for an hour, and the target must have been no slower for 10 s |
 | A migration | A switchover aborts a running `ALTER TABLE`, so a statement or transaction of 2 s defers the move |
+| The shard's own load | A move pauses commits, which a busy shard pays for with a queue. From 500 commits a second it waits 30 minutes instead of one. Never moving would leave a fleet that is always busy unbalanced for good |
 | A preferred node that fails whenever it is the primary | The wait doubles with each move |
 
 A local cluster's seeds are all in zone `a`. Rotating them would have changed which node `adopt` and `restore` use. Instead, the seed of an empty shard passes its first term to the preferred node, before there is a primary.

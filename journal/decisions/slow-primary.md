@@ -35,7 +35,68 @@ A cause of a quarantine can still be in flight. The recovery point covers the kn
 
 A switchover that had waited for such an XA transaction transferred as soon as it was committed, on a report from before the commit. The target then got its marks and handed back, which left the shard without a primary for 5 s. The switchover now waits until the target reports that commit.
 
-Each node copies its peers' records of handovers. A record is keyed by its term and never updated: copying ages back and forth would renew it by each report's delay, for ever. The first design excluded a node that had been left for 15 minutes. After two handovers, a third slow primary would then have had no successor, so such a node now only asks 2 s later, and the doubling backoff prevents oscillation: at most seven moves in the first hour. `HandoverStatus.wasSlowPrimary` is for whatever balances primaries.
+Each node copies its peers' records of handovers. A record is keyed by its term and never updated: copying ages back and forth would renew it by each report's delay, for ever. The first design excluded a node that had been left for 15 minutes. After two handovers, a third slow primary would then have had no successor, so such a node now only asks 2 s later, and a backoff prevents oscillation. [Both were shortened later](#handing-over-when-commits-suffer). `HandoverStatus.wasSlowPrimary` is for whatever balances primaries.
+
+## The handovers of the full-size run
+
+The [full-size run](main-job.md#full-size-with-pools) had 19 primary changes in its 2 minutes, and three in the 5 s before them. **All were switchovers by this rule,** none by the balancer or an election.
+Steal is a percentage of steal and busy time, as the mean of the 5 s before and the 5 s after. Times are in ms. The run recorded no latency by shard and second, so the last column is the whole run's.
+
+| Shard | Second | Reported run share | Steal: old primary | New primary | Third node | Request to transfer | Transfer to primary | Commit p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12 | -4.7 | 51 | 46, 25 | 7, 2 | 36, 9 | 430 | 240 | 2,023 |
+| 9 | -4.3 | 49 | 48, 22 | 8, 1 | 18, 7 | 250 | 250 | 78 |
+| 30 | -3.4 | 44 | 52, 42 | 5, 10 | 40, 51 | 300 | 250 | 70 |
+| 20 | 4.0 | 34 | 59, 10 | 2, 1 | 64, 53 | 180 | 160 | 1,507 |
+| 39 | 5.4 | 52 | 47, 11 | 5, 1 | 51, 45 | 200 | 240 | 610 |
+| 6 | 15.7 | 29 | 71, 50 | 15, 3 | 46, 11 | 230 | 250 | 2,376 |
+| 4 | 17.3 | 56 | 40, 20 | 2, 0 | 3, 4 | 290 | 200 | 844 |
+| 2 | 45.1 | 56 | 50, 18 | 1, 0 | 1, 2 | 160 | 200 | 352 |
+| 18 | 46.6 | 59 | 46, 19 | 4, 7 | 41, 31 | 250 | 200 | 868 |
+| 28 | 52.8 | 69 | 43, 16 | 0, 0 | 14, 3 | 260 | 160 | 126 |
+| 1 | 55.7 | 30 | 66, 33 | 10, 2 | 45, 22 | 390 | 230 | 3,850 |
+| 29 | 65.5 | 40 | 61, 9 | 21, 7 | 58, 45 | 120 | 270 | 387 |
+| 4 | 76.0 | 61 | 62, 19 | 2, 2 | 29, 5 | 170 | 220 | 844 |
+| 23 | 81.4 | 42 | 57, 37 | 15, 0 | 52, 35 | 320 | 170 | 279 |
+| 37 | 83.8 | 49 | 43, 32 | 3, 1 | 5, 7 | 310 | 140 | 67 |
+| 38 | 84.0 | 63 | 35, 27 | 3, 0 | 0, 0 | 250 | 120 | 2,261 |
+| 41 | 85.0 | 30 | 59, 41 | 2, 1 | 53, 33 | 490 | 200 | 346 |
+| 16 | 92.0 | 63 | 50, 27 | 2, 1 | 37, 23 | 150 | 210 | 297 |
+| 44 | 106.2 | 37 | 61, 52 | 7, 17 | 13, 15 | 200 | 200 | 228 |
+| 14 | 111.3 | 47 | 49, 14 | 7, 0 | 45, 29 | 390 | 230 | 541 |
+| 3 | 119.0 | 47 | 54, 68 | 15, 7 | 7, 8 | 480 | 190 | 815 |
+| 32 | 119.5 | 52 | 47, 37 | 10, 6 | 34, 30 | 150 | 200 | 114 |
+
+- **The handovers cured backlogs, 5 to 7 s after these began.** The fleet's commit p99 by second shows the worst shard. For shards 1, 6 and 20 it peaks at the writes that the old primary sent last, and then falls by 0.45 s a second. So a healthy primary commits 1.8 times the offered rate, and one with 70% steal about half of it.
+- **A few were needless.** Shards 9, 30 and 37 had a commit p99 below 80 ms with the handover, so their steal did little harm. Such a handover shows as one second with a p99 of about 0.5 s.
+- **Every successor was much better,** and stayed so. The old primary's steal halves once it is a replica, so a replica looks better than it would be as the primary.
+- **Some of the tail is the load generator.** In the last 12 s, nine of 24 writers' machines had 55 to 77% steal. Shard 38's backlog probably dates from then, when its primary had under 5%.
+
+So the wait had to go where commits suffer, and the move where they do not.
+
+## Handing over when commits suffer
+
+The primary now also reports its mean commit latency. That alone moves nothing, for the reasons above. Together with a run share that is 25 points below a replica's, it shortens the wait from 5 s to 0.2 s.
+Both values are medians of five samples of 250 ms, because a mean would follow a single stall that is already over. Without slow commits, steal time no longer counts; stalls and round trips do as before.
+The threshold of 8 ms plus two round trips comes from the run's primaries, nine in ten of which had a mean of 3 to 9 ms. It is absolute, so on a disk whose fsync takes 10 ms, steal time alone suffices.
+
+`StolenCoresSimulationTest` replays the steal of the run's 144 machines through the production estimator and role machines. A fluid queue stands for the writers. Its capacity is 1.9 times the offered rate times the run share, and its latency 4 ms over the squared run share.
+The old rule gives 15 changes and a longest backlog of 4.6 s in it, against 19 and 4.1 s in the run. The recording does not follow the simulated roles, and the model has no slow replica, writer or compiler.
+
+| Policy; a pause of 200 ms after the promotion unless stated | Shard-seconds with a wait over 100 ms | Changes | Longest backlog, s |
+| --- | --- | --- | --- |
+| No handover | 652 | 0 | 39 |
+| The old rule: 5 s, and a backoff from 30 s | 170 | 15 | 4.6 |
+| **The new rule** | 80 | 62 | 2.2 |
+| With a pause of 400 ms; of 100 ms | 113; 65 | 62 | 2.4; 2.1 |
+| A gain of 15 points; of 35 | 98; GAIN35 |
+| Slow from 4 ms; from 14 ms | 81; LAT14 |
+| The median of three samples | 71 | 60 | 2.2 |
+| Half of the intervals between handovers | INT2 |
+
+One percent of the run is 58 shard-seconds, so **no policy here brings the p99 below 100 ms.** Three samples would also follow two unlucky ones on an oversubscribed machine, and were not chosen.
+
+The backoff from 30 s would have blocked most second moves. The n-th latest handover must now be 4n² s old, which allows three in 36 s and 30 in an hour.
 
 ## Why `switchover` failed
 

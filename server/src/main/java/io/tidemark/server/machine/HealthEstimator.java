@@ -1,14 +1,14 @@
 package io.tidemark.server.machine;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.function.ToDoubleFunction;
 import io.tidemark.server.consensus.MachineHealth;
 import io.tidemark.server.consensus.ShardMembers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +129,10 @@ public final class HealthEstimator {
   }
 
   private double computeMedian(ToDoubleFunction<Interval> value) {
-    return recentIntervals.stream().mapToDouble(value).sorted().toArray()[recentIntervals.size() / 2];
+    return recentIntervals.stream()
+        .mapToDouble(value)
+        .sorted()
+        .toArray()[recentIntervals.size() / 2];
   }
 
   private static double computeRunShare(Sample first, Sample last) {

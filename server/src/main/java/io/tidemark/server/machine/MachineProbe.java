@@ -1,11 +1,11 @@
 package io.tidemark.server.machine;
 
-import io.micrometer.core.instrument.Timer;
-import io.tidemark.server.capture.CommitLatency;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.protocol.task.TaskGuard;
+import io.tidemark.server.capture.CommitLatency;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.MachineHealth;
 import io.tidemark.server.supervisor.SupervisedMysql;
@@ -100,7 +100,9 @@ public final class MachineProbe implements AutoCloseable {
     estimator.recordProbe(
         Math.max(0, wakeTimeNs - startNs - sleepNs), nowNs - wakeTimeNs, consensus.getMembers());
     if (estimator.isSampleDue(nowNs)) {
-      consensus.getLocalState().setHealth(estimator.addSample(nowNs, CpuCounters.readCounters(), readCommitTotals()));
+      consensus
+          .getLocalState()
+          .setHealth(estimator.addSample(nowNs, CpuCounters.readCounters(), readCommitTotals()));
     }
   }
 

@@ -26,7 +26,11 @@ public record PlacementSettings(
             max = "8760h",
             description = "How long a primary stays where `switchover` has put it")
         Duration switchoverHold,
-    @Setting(defaultValue = "500", min = "1", description = "From this many commits a second, a shard waits 30 times as long before its primary moves to the preferred one")
+    @Setting(
+            defaultValue = "500",
+            min = "1",
+            description =
+                "From this many commits a second, a shard waits 30 times as long before its primary moves to the preferred one")
         int busyCommitRate) {
   public static final PlacementSettings DEFAULTS =
       SettingsBinder.createDefaults(PlacementSettings.class);

@@ -1,6 +1,5 @@
 package io.tidemark.server.role;
 
-import java.util.Optional;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.consensus.ConsensusState;
 import io.tidemark.server.consensus.HandoverStatus;
@@ -10,6 +9,7 @@ import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.consensus.ShardMembers;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

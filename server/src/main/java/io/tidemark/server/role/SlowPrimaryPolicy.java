@@ -31,7 +31,8 @@ final class SlowPrimaryPolicy {
       MachineHealth primaryHealth,
       MachineHealth localHealth,
       boolean isCandidate,
- @Nullable String thirdId, @Nullable MachineHealth thirdHealth) {}
+      @Nullable String thirdId,
+      @Nullable MachineHealth thirdHealth) {}
 
   private static final double MIN_RUN_SHARE_RATIO = 1.5;
   private static final double MIN_RUN_SHARE_GAIN = 0.2;
@@ -46,10 +47,10 @@ final class SlowPrimaryPolicy {
   private static final double MAX_DEPOSED_RUN_SHARE = 0.25;
 
   /**
-   * Commits are slow from this latency plus two round trips. The mean in a fleet was 3 to 9 ms on
+   * Commits are slow from this latency plus a round trip. The mean in a fleet was 3 to 9 ms on
    * machines without much steal time.
    */
-  private static final long MIN_SLOW_COMMIT_MICROS = 8_000;
+  private static final long MIN_SLOW_COMMIT_MICROS = 12_000;
 
   /** While commits are slow, this much more run share justifies a handover. */
   private static final double MIN_URGENT_RUN_SHARE_GAIN = 0.25;
@@ -57,7 +58,9 @@ final class SlowPrimaryPolicy {
   /** Slow commits add evidence this many times as fast, because the writers' queue grows. */
   private static final int URGENCY_FACTOR = 25;
 
-  /** The replica that is the worse successor waits this much longer, so that the other asks first. */
+  /**
+   * The replica that is the worse successor waits this much longer, so that the other asks first.
+   */
   private static final long SECOND_CHOICE_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** Replicas whose run shares differ by less are equally good successors. */
@@ -108,9 +111,12 @@ final class SlowPrimaryPolicy {
     return (isLessStalled || isMuchCloser(candidate, primary)) && !hasAdvantage(primary, candidate);
   }
 
-  /** Returns whether {@code primary} commits slowly on a machine that is slower than {@code candidate}. */
+  /**
+   * Returns whether {@code primary} commits slowly on a machine that is slower than {@code
+   * candidate}.
+   */
   static boolean isUrgent(MachineHealth candidate, MachineHealth primary) {
-    return primary.commitLatencyMicros() >= MIN_SLOW_COMMIT_MICROS + 2 * candidate.roundTripMicros()
+    return primary.commitLatencyMicros() >= MIN_SLOW_COMMIT_MICROS + candidate.roundTripMicros()
         && candidate.computeMinRunShare() >= primary.recentRunShare() + MIN_URGENT_RUN_SHARE_GAIN
         && !isMuchCloser(primary, candidate);
   }
@@ -121,7 +127,8 @@ final class SlowPrimaryPolicy {
   }
 
   private static boolean isMuchHigher(double firstShare, double secondShare) {
-    return firstShare >= Math.max(MIN_RUN_SHARE_RATIO * secondShare, secondShare + MIN_RUN_SHARE_GAIN);
+    return firstShare
+        >= Math.max(MIN_RUN_SHARE_RATIO * secondShare, secondShare + MIN_RUN_SHARE_GAIN);
   }
 
   private static boolean isMuchCloser(MachineHealth first, MachineHealth second) {

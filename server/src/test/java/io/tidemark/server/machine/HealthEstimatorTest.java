@@ -1,6 +1,5 @@
 package io.tidemark.server.machine;
 
-import io.tidemark.server.machine.HealthEstimator.CommitTotals;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.tidemark.server.consensus.MachineHealth;
 import io.tidemark.server.consensus.MemberState;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.consensus.ShardMembers;
+import io.tidemark.server.machine.HealthEstimator.CommitTotals;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +57,8 @@ class HealthEstimatorTest {
             estimator.addSample(
                 100 * scale,
                 new CpuCounters(
-                    runQueueMs * scale, collectionMs * scale, busyMs * scale, stealMs * scale), NO_COMMITS);
+                    runQueueMs * scale, collectionMs * scale, busyMs * scale, stealMs * scale),
+                NO_COMMITS);
       }
     }
 
@@ -72,7 +73,9 @@ class HealthEstimatorTest {
     List<@Nullable MachineHealth> results = new ArrayList<>();
     for (long second = 0; second < 6; second++) {
       estimator.recordProbe(0, 0, createMembers(second == 1 ? 300 : 40_000));
-      results.add(estimator.addSample(second * 1000 * MILLISECOND_NS, new CpuCounters(0, 0, 0, 0), NO_COMMITS));
+      results.add(
+          estimator.addSample(
+              second * 1000 * MILLISECOND_NS, new CpuCounters(0, 0, 0, 0), NO_COMMITS));
     }
 
     var near = new MachineHealth(1, 1, 1, 300, 0);

@@ -47,8 +47,7 @@ class SlowPrimaryPolicyTest {
       boolean isFaster) {
     assertThat(
             SlowPrimaryPolicy.isMuchFaster(
-                createHealth(localShare, localMicros),
-                createHealth(primaryShare, primaryMicros)))
+                createHealth(localShare, localMicros), createHealth(primaryShare, primaryMicros)))
         .isEqualTo(isFaster);
   }
 
@@ -122,17 +121,22 @@ class SlowPrimaryPolicyTest {
       String name, double runShare, long latencyMillis, boolean isRequestExpected) {
     MachineHealth health = createStarvedHealth(runShare, latencyMillis);
 
-    assertThat(observePrimary(health, 0.25).contains(Action.REQUEST)).as(name).isEqualTo(isRequestExpected);
-    assertThat(observePrimary(health, 600)).containsOnly(isRequestExpected ? Action.REQUEST : Action.NONE);
+    assertThat(observePrimary(health, 0.25).contains(Action.REQUEST))
+        .as(name)
+        .isEqualTo(isRequestExpected);
+    assertThat(observePrimary(health, 600))
+        .containsOnly(isRequestExpected ? Action.REQUEST : Action.NONE);
   }
 
   @Test
   void successorMustBeFasterInBothWindows() {
     MachineHealth primary = createStarvedHealth(0.5, 30);
 
-    assertThat(SlowPrimaryPolicy.isUrgent(new MachineHealth(0.9, 1, 0.9, 500, 0), primary)).isTrue();
+    assertThat(SlowPrimaryPolicy.isUrgent(new MachineHealth(0.9, 1, 0.9, 500, 0), primary))
+        .isTrue();
     assertThat(SlowPrimaryPolicy.isUrgent(new MachineHealth(0.6, 1, 1, 500, 0), primary)).isFalse();
-    assertThat(SlowPrimaryPolicy.isUrgent(new MachineHealth(0.9, 1, 0.6, 500, 0), primary)).isFalse();
+    assertThat(SlowPrimaryPolicy.isUrgent(new MachineHealth(0.9, 1, 0.6, 500, 0), primary))
+        .isFalse();
   }
 
   private static MachineHealth createHealth(double runShare, long roundTripMicros) {
@@ -149,7 +153,9 @@ class SlowPrimaryPolicyTest {
       nowNs += STEP_NS;
       actions.add(
           policy.chooseAction(
-              nowNs, term, new SlowPrimaryPolicy.Observation("a", health, HEALTHY, isCandidate, "c", HEALTHY)));
+              nowNs,
+              term,
+              new SlowPrimaryPolicy.Observation("a", health, HEALTHY, isCandidate, "c", HEALTHY)));
     }
     return actions;
   }

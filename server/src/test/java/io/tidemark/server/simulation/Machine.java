@@ -1,8 +1,8 @@
 package io.tidemark.server.simulation;
 
+import io.tidemark.server.consensus.recovery.RecoveryMarker;
 import io.tidemark.server.machine.CpuCounters;
 import io.tidemark.server.machine.HealthEstimator;
-import io.tidemark.server.consensus.recovery.RecoveryMarker;
 import io.tidemark.server.placement.PlacementSettings;
 import io.tidemark.server.placement.PrimaryPlacement;
 import java.util.ArrayList;

@@ -155,7 +155,8 @@ class PlacementSimulationTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void busyShardMovesOnceItsLoadFallsOrMuchLater(boolean isLoadFalling) {
-    startShard(0, 1, 1, Map.of("primary_zones", "b", "balance_after", "3s", "busy_commit_rate", "5"));
+    startShard(
+        0, 1, 1, Map.of("primary_zones", "b", "balance_after", "3s", "busy_commit_rate", "5"));
     restartNode("b");
     runForSeconds(80);
     assertThat(listMoveTimesUs()).isEmpty();

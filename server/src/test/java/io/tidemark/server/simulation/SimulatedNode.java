@@ -1,7 +1,6 @@
 package io.tidemark.server.simulation;
 
 import io.tidemark.server.consensus.HandoverStatus;
-import io.tidemark.server.machine.CpuCounters;
 import io.tidemark.server.machine.HealthEstimator;
 import io.tidemark.server.role.RoleContext;
 import io.tidemark.server.role.RoleMachine;
