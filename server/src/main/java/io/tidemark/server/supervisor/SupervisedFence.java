@@ -1,5 +1,10 @@
 package io.tidemark.server.supervisor;
 
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
+import io.tidemark.server.apply.ReplicationTask;
+import io.tidemark.protocol.task.TaskGuard;
 import static io.tidemark.server.supervisor.DatabaseFailures.call;
 import static io.tidemark.server.supervisor.DatabaseFailures.run;
 
@@ -34,6 +39,7 @@ final class SupervisedFence implements WriteFence {
   private final Duration timeout;
   private final CommitThrottle throttle = new CommitThrottle(System::nanoTime);
   private @Nullable ShutdownWatchdog watchdog;
+  private @Nullable FutureTask<ShutdownWatchdog> watchdogStart;
   private boolean isOffline;
 
   SupervisedFence(
@@ -58,6 +64,14 @@ final class SupervisedFence implements WriteFence {
     return watchdog != null && !isOffline;
   }
 
+  /** Starts the process that {@link #allowWrites} needs, while the promotion continues. */
+  void startWatchdog() throws IOException {
+    MysqlServerConfig config = installation.getConfig();
+    MysqlProcess process = runningProcess.get();
+    watchdogStart = new FutureTask<>(() -> ShutdownWatchdog.start(config, process));
+    TaskGuard.createThread("watchdog-start", watchdogStart).start();
+  }
+
   void checkWatchdog() throws DatabaseException {
     if (watchdog != null && !watchdog.isAlive()) {
       throw new DatabaseException("the shutdown watchdog's process ended");
@@ -75,12 +89,11 @@ final class SupervisedFence implements WriteFence {
     run(
         "allowing writes",
         () -> {
-          MysqlServerConfig config = installation.getConfig();
-          watchdog = ShutdownWatchdog.start(config, runningProcess.get());
+          watchdog = Objects.requireNonNull(watchdogStart, "watchdogStart").get();
           throttle.setEnabled(true);
           admin.allowWrites();
           isOffline = false;
-          scheduledEvents.setSchedulerRunning(config.runsScheduledEvents());
+          scheduledEvents.setSchedulerRunning(installation.getConfig().runsScheduledEvents());
         });
   }
 
@@ -108,9 +121,11 @@ final class SupervisedFence implements WriteFence {
   }
 
   void stopWatchdog() {
-    if (watchdog != null) {
-      watchdog.close();
-      watchdog = null;
+    FutureTask<ShutdownWatchdog> start = watchdogStart;
+    if (start != null) {
+      ReplicationTask.closeQuietly(() -> start.get().close());
     }
+    watchdogStart = null;
+    watchdog = null;
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.server.supervisor;
 
+import io.tidemark.server.capture.CaptureWarmup;
 import static io.tidemark.server.supervisor.DatabaseFailures.call;
 import static io.tidemark.server.supervisor.DatabaseFailures.run;
 
@@ -79,6 +80,7 @@ final class SupervisedReplication implements ReplicationControl {
   private final SupervisedFence fence;
   private @Nullable VisibilityTracker tracker;
   private @Nullable BinlogCapture capture;
+  private @Nullable CaptureWarmup warmup;
 
   SupervisedReplication(
       Server server,
@@ -163,6 +165,7 @@ final class SupervisedReplication implements ReplicationControl {
                     visibilityInterval,
                     reconciler::tryReconcile,
                     operations.getChangeListener()));
+    warmup = CaptureWarmup.start(endpoint, log);
   }
 
   @Override
@@ -183,8 +186,9 @@ final class SupervisedReplication implements ReplicationControl {
     run(
         "attaching the acknowledger",
         () -> {
+          closeTask(warmup);
+          fence.startWatchdog();
           healthCheck.checkSettings(SafetySettingsCheck.REPLICA);
-
           admin.enableSemiSync();
           capture =
               BinlogCapture.start(
@@ -243,11 +247,13 @@ final class SupervisedReplication implements ReplicationControl {
 
   void stopTracking() {
     closeTask(tracker);
+    closeTask(warmup);
   }
 
   /** Ends all tasks. Safe only after the server has ended. */
   void closeTasks() {
     listTasks().forEach(ReplicationTask::close);
+    closeTask(warmup);
     tracker = null;
     channel.closeFeed();
     capture = null;

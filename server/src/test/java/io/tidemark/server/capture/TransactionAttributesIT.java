@@ -1,5 +1,8 @@
 package io.tidemark.server.capture;
 
+import java.sql.Connection;
+import java.sql.Statement;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.tidemark.server.capture.ReplicatedServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,6 +47,39 @@ class TransactionAttributesIT extends ReplicationFixture {
                 .getCatalog()
                 .findConnectedTables(List.of(TableName.parse("shop.v"))))
         .hasToString("[shop.v, shop.u, shop.t]");
+  }
+
+  @Test
+  void warmupOnAReplicaEncodesNewTransactionsAndChangesNothing() throws Exception {
+    try (var warmup = CaptureWarmup.start(replica.mysql.getEndpoint(), log.getCommitted())) {
+      ReplicatedServer.waitUntil(
+          () -> {
+            writeScript("INSERT INTO t SET id = " + getLastPosition());
+            return warmup.getEncodedCount() > 1;
+          });
+      writeScript("ALTER TABLE t ADD note TEXT");
+      assertCopiesEqual();
+    }
+  }
+
+  @Test
+  void followsAnUnsafeTriggerWhoseTableIsRenamedBeforeATermsFirstWrite() throws Exception {
+    write(
+        "CREATE TRIGGER shop.unsafe BEFORE INSERT ON shop.t FOR EACH ROW"
+            + " BEGIN SAVEPOINT inner_point; ROLLBACK TO inner_point; END");
+    switchOver();
+    writeScript("RENAME TABLE t TO u");
+    try (Connection connection = primary.mysql.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN");
+      statement.execute("INSERT INTO shop.u SET id = 1");
+      assertThatThrownBy(() -> statement.execute("INSERT INTO shop.u (id) VALUES (2), (1)"))
+          .hasMessageContaining("Duplicate");
+      statement.execute("COMMIT");
+    }
+
+    assertThat(getLastAttributes().divergenceRisk()).isEqualTo(DivergenceRisk.UNLOGGED_STATE);
+    replaceServers();
   }
 
   @Test

@@ -41,18 +41,23 @@ public final class UnsafeProgramTracker {
   private final WriterInspector inspector;
   private Map<Defect, UnsafePrograms> programs = Map.of();
   private @Nullable CompletableFuture<Map<Defect, UnsafePrograms>> pendingRead;
-  private boolean needsRead = true;
+  private boolean needsRead;
 
-  /** Unacknowledged DDL can block {@code session}, so it must not be that of {@code inspector}. */
+  /**
+   * Starts the first read, so the server must accept no writes yet. Unacknowledged DDL can block
+   * {@code session}, so it must not be that of {@code inspector}.
+   */
   public UnsafeProgramTracker(BackgroundSession session, WriterInspector inspector) {
     this.session = session;
     this.inspector = inspector;
+    pendingRead = session.submitQuery(UnsafeProgramTracker::readPrograms);
   }
 
   public void addStatement(DdlStatement statement) {
-    // A trigger follows the rename of its table.
+    // A trigger follows the rename of its table, and a pending read can have any trigger.
     needsRead |=
         statement.mayChangePrograms()
+            || pendingRead != null
             || programs.values().stream()
                 .anyMatch(unsafe -> unsafe.hasTrigger(statement.getTables()));
   }
