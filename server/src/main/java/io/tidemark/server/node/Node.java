@@ -54,6 +54,7 @@ import io.tidemark.server.security.CertificateFiles;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.server.snapshot.SnapshotService;
 import io.tidemark.server.supervisor.BinlogRotator;
+import io.tidemark.server.supervisor.BinlogSyncer;
 import io.tidemark.server.supervisor.ClonePreemption;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
 import io.tidemark.server.supervisor.RedoLogSyncer;
@@ -101,7 +102,7 @@ public final class Node implements AutoCloseable {
 
   private Node(NodeConfig config) throws IOException {
     this.config = config;
-    settings = config.bindSettings(NodeSettings.class);
+    settings = ConfigService.bindSettings(config);
     tls = NodeTls.load(CertificateFiles.of(config));
     admin = addComponent(new AdminServices(config, tls, registry));
     monitor = addComponent(new ShardMonitor(config.self(), admin::getClientConfig, registry));
@@ -109,7 +110,7 @@ public final class Node implements AutoCloseable {
 
   /** Returns once the listeners are bound. The node then finds its role in the background. */
   public static Node start(NodeConfig config) throws IOException {
-    Node node = new Node(config);
+    Node node = new Node(ConfigService.fetchOverrides(config));
     try {
       node.startComponents();
     } catch (IOException | RuntimeException e) {
@@ -181,20 +182,14 @@ public final class Node implements AutoCloseable {
         .start();
     startClonePreemption(consensus, observers, mysql.getEndpoint());
     startTimer("binlog-purge", BINLOG_PURGE_INTERVAL, mysql::purgeBinlog);
-    var rotator =
-        new BinlogRotator(
-            mysql.getEndpoint(),
-            config.self().dataDirectory(),
-            watermarks,
-            settings.consensus().toLogSettings());
-    var syncer = new RedoLogSyncer(mysql.getEndpoint(), watermarks, rotator);
-    startTimer("mysql-sync", BinlogRotator.CHECK_INTERVAL, syncer::syncIfDue);
+    startMysqlSyncers(mysql.getEndpoint(), watermarks);
     LocalNodeControl control =
         new LocalNodeControl(
             admin, consensus, mysql, roles, repairs, flow, watermarks, servingState);
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
-    startListeners(membership, mysql.getEndpoint(), control, repairs);
+    BinaryServer listener = startListeners(membership, mysql.getEndpoint(), control, repairs);
     addComponent(roles).start();
+    components.push(listener::drainClients);
     monitor.start(consensus, watermarks);
   }
 
@@ -238,7 +233,7 @@ public final class Node implements AutoCloseable {
     return new Membership(consensus, consensus::addTo);
   }
 
-  private void startListeners(
+  private BinaryServer startListeners(
       Membership membership, MysqlEndpoint mysql, LocalNodeControl control, RepairService repairs)
       throws IOException {
     NodeSpec self = config.self();
@@ -288,7 +283,8 @@ public final class Node implements AutoCloseable {
             self.usesClientTls() ? tls::newListenerHandler : null,
             admin::getClientTopology);
     InetSocketAddress address = new InetSocketAddress(self.bindHost(), self.ports().binary());
-    addComponent(BinaryServer.start(address, listenerContext, settings.binary(), registry));
+    BinaryServer listener =
+        addComponent(BinaryServer.start(address, listenerContext, settings.binary(), registry));
 
     HttpBackend backend =
         new HttpBackend(
@@ -304,11 +300,13 @@ public final class Node implements AutoCloseable {
     httpServer.addOperatorRoutes(control);
     GroupEndpoints.addRoutes(httpServer);
     admin.start(consensus, control, mysql, httpServer.getRouter());
+    addComponent(new ConfigService(admin, config, settings)).start(httpServer.getRouter());
     repairs.start(control, httpServer.getRouter());
     monitor.addTo(httpServer.getRouter());
     membership.routes().accept(httpServer.getRouter());
     httpServer.start(
         new HostPort(self.bindHost(), self.ports().http()), self.usesClientTls() ? tls : null);
+    return listener;
   }
 
   private EventPipeline createEventPipeline(CommittedLog log, MysqlEndpoint mysql) {
@@ -324,6 +322,16 @@ public final class Node implements AutoCloseable {
         settings.stream(),
         memory,
         registry);
+  }
+
+  private void startMysqlSyncers(MysqlEndpoint endpoint, Watermarks watermarks) {
+    Path directory = config.self().dataDirectory();
+    var rotator =
+        new BinlogRotator(endpoint, directory, watermarks, settings.consensus().toLogSettings());
+    var syncer = new RedoLogSyncer(endpoint, watermarks, rotator);
+    startTimer("mysql-sync", BinlogRotator.CHECK_INTERVAL, syncer::syncIfDue);
+    var binlogSyncer = new BinlogSyncer(directory, watermarks);
+    startTimer("binlog-sync", BinlogSyncer.INTERVAL, binlogSyncer::syncIfChanged);
   }
 
   private void startClonePreemption(
