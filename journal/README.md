@@ -89,6 +89,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [One delivery path, and large transactions that others skip](decisions/shared-delivery.md)
 - [Equal related reads share one miss](decisions/shared-misses.md)
 - [A slow primary hands over](decisions/slow-primary.md)
+- [The pause of a switchover](decisions/switchover-pause.md)
 - [Snapshots without locks](decisions/snapshots.md)
 - [State that row events do not carry](decisions/state-outside-row-events.md)
 - [The topology is stored in the cluster](decisions/topology.md)

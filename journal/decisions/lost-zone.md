@@ -25,6 +25,11 @@ The roofline is the election timeout, three round trips for the election, and a 
 
 Connections did not stay on the frozen primary: the data source aborts them when a successor is announced. The backlog takes about 2 s to drain, at some 2,300 tx/s, probably because the new primary's capture has not been compiled yet.
 
+## At full size
+
+The promotions began 1.1 to 1.3 s after the fault. The four shards whose median commit took 1 to 3 s each had a surviving replica whose host withheld 37 to 68% of the time that it asked for.
+Two of them had a healthy primary, so no handover could have helped: with two nodes, the starved one is then the only replica. A primary therefore still hands over only while the third node is a replica.
+
 ## A rolling restart and its switchover
 
 In the same runs, a second shard had `rolling-restart`. Each node took 19 s to serve again. The measured time covered both replicas' restarts and ended before the switchover, whose times are from the logs. The product is the same in both columns.

@@ -78,7 +78,7 @@ So the wait had to go where commits suffer, and the move where they do not.
 
 The primary now also reports its mean commit latency. That alone moves nothing, for the reasons above. Together with a run share that is 25 points below a replica's, it shortens the wait from 5 s to 0.2 s.
 Both values are medians of five samples of 250 ms, because a mean would follow a single stall that is already over. Without slow commits, steal time no longer counts; stalls and round trips do as before.
-The threshold of 8 ms plus two round trips comes from the run's primaries, nine in ten of which had a mean of 3 to 9 ms. It is absolute, so on a disk whose fsync takes 10 ms, steal time alone suffices.
+The threshold of 12 ms plus a round trip lies above the run's usual primaries, nine in ten of which had a mean of 3 to 9 ms. It is absolute, so on a disk whose fsync takes 10 ms, steal time alone suffices.
 
 `StolenCoresSimulationTest` replays the steal of the run's 144 machines through the production estimator and role machines. A fluid queue stands for the writers. Its capacity is 1.9 times the offered rate times the run share, and its latency 4 ms over the squared run share.
 The old rule gives 15 changes and a longest backlog of 4.6 s in it, against 19 and 4.1 s in the run. The recording does not follow the simulated roles, and the model has no slow replica, writer or compiler.
@@ -87,14 +87,17 @@ The old rule gives 15 changes and a longest backlog of 4.6 s in it, against 19 a
 | --- | --- | --- | --- |
 | No handover | 652 | 0 | 39 |
 | The old rule: 5 s, and a backoff from 30 s | 170 | 15 | 4.6 |
-| **The new rule** | 80 | 62 | 2.2 |
-| With a pause of 400 ms; of 100 ms | 113; 65 | 62 | 2.4; 2.1 |
-| A gain of 15 points; of 35 | 98; GAIN35 |
-| Slow from 4 ms; from 14 ms | 81; LAT14 |
-| The median of three samples | 71 | 60 | 2.2 |
-| Half of the intervals between handovers | INT2 |
+| The first version: slow from 8 ms plus two round trips | 80 | 62 | 2.2 |
+| That with a pause of 400 ms; of 100 ms | 113; 65 | 62 | 2.4; 2.1 |
+| That with a gain of 15 points; of 35 | 98; 81 | 88; 34 | 2.2 |
+| That from 4 ms; from 14 ms | 81; 52 | 67; 28 | 2.2; 2.1 |
+| That with the median of three samples | 71 | 60 | 2.2 |
+| That with half of the intervals between handovers | 80 | 63 | 2.2 |
+| **The chosen rule: from 12 ms plus a round trip** | 65 | 40 | 2.1 |
+| That with a pause of 400 ms; of 100 ms | 89; 54 | 40 | 2.3; 2.0 |
 
-One percent of the run is 58 shard-seconds, so **no policy here brings the p99 below 100 ms.** Three samples would also follow two unlucky ones on an oversubscribed machine, and were not chosen.
+One percent of the run is 58 shard-seconds, so **the chosen rule does not quite bring the p99 below 100 ms, even in the model.** The threshold of 14 ms looks best only because the model's queue starts to grow exactly there, and does no harm before.
+Three samples would also follow two unlucky ones on an oversubscribed machine, and were not chosen.
 
 The backoff from 30 s would have blocked most second moves. The n-th latest handover must now be 4n² s old, which allows three in 36 s and 30 in an hour.
 

@@ -1,15 +1,5 @@
 package io.tidemark.server.capture;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Objects;
-import io.tidemark.server.log.LogWriter;
-import io.tidemark.server.capture.defects.StatementCorrector;
-import io.tidemark.server.capture.defects.UnsafeProgramTracker;
-import io.tidemark.server.capture.inspection.CapturedTransaction;
-import io.tidemark.server.capture.inspection.RecentTableMaps;
-import io.tidemark.server.conversion.TableMoveTracker;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.EventStream;
@@ -23,22 +13,32 @@ import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.capture.defects.SelfJoinFilter;
+import io.tidemark.server.capture.defects.StatementCorrector;
+import io.tidemark.server.capture.defects.UnsafeProgramTracker;
 import io.tidemark.server.capture.inspection.BackgroundSession;
+import io.tidemark.server.capture.inspection.CapturedTransaction;
+import io.tidemark.server.capture.inspection.RecentTableMaps;
 import io.tidemark.server.capture.inspection.WriterInspector;
+import io.tidemark.server.conversion.TableMoveTracker;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.LogCursor;
+import io.tidemark.server.log.LogWriter;
 import io.tidemark.server.log.LoggedTransaction;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Runs the read-only parts of a {@link BinlogCapture} on a replica and discards the results, so that
- * no commit waits for their first execution after a promotion. A failure only ends the warm-up. See
- * journal/decisions/switchover-pause.md. Thread-safe.
+ * Runs the read-only parts of a {@link BinlogCapture} on a replica and discards the results, so
+ * that no commit waits for their first execution after a promotion. A failure only ends the
+ * warm-up. See journal/decisions/switchover-pause.md. Thread-safe.
  */
 public final class CaptureWarmup extends ReplicationTask {
   private static final Logger LOGGER = LoggerFactory.getLogger(CaptureWarmup.class);
@@ -112,7 +112,11 @@ public final class CaptureWarmup extends ReplicationTask {
     encodeNextTransactions(cursor, transactionCount, inspector, annotator);
   }
 
-  private void encodeNextTransactions(LogCursor cursor, int transactionCount, WriterInspector inspector, TransactionAnnotator annotator)
+  private void encodeNextTransactions(
+      LogCursor cursor,
+      int transactionCount,
+      WriterInspector inspector,
+      TransactionAnnotator annotator)
       throws IOException, SQLException {
     long endPosition = cursor.getPosition() + transactionCount;
     long totalBytes = 0;
@@ -130,7 +134,8 @@ public final class CaptureWarmup extends ReplicationTask {
         events.startCopy(new SelfJoinFilter(buffer, captured, inspector));
         TransactionMetadata info = TransactionScanner.scan(events, captured);
         captured.complete(new BinlogTransaction(info, buffer.takeRemainder()), null);
-        EntryCodec.encodeTransactions(annotator.annotateBatch(List.of(captured), logged.getCatalog()));
+        EntryCodec.encodeTransactions(
+            annotator.annotateBatch(List.of(captured), logged.getCatalog()));
         encodedCount.incrementAndGet();
       }
     }

@@ -1,10 +1,5 @@
 package io.tidemark.server.supervisor;
 
-import java.io.IOException;
-import java.util.Objects;
-import java.util.concurrent.FutureTask;
-import io.tidemark.server.apply.ReplicationTask;
-import io.tidemark.protocol.task.TaskGuard;
 import static io.tidemark.server.supervisor.DatabaseFailures.call;
 import static io.tidemark.server.supervisor.DatabaseFailures.run;
 
@@ -16,10 +11,15 @@ import io.tidemark.mysql.control.ScheduledEvents;
 import io.tidemark.mysql.control.ShutdownWatchdog;
 import io.tidemark.mysql.control.UserSessions;
 import io.tidemark.mysql.control.WriterActivity;
+import io.tidemark.protocol.task.TaskGuard;
+import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.flow.CommitThrottle;
 import io.tidemark.server.role.DatabaseException;
 import io.tidemark.server.role.WriteFence;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

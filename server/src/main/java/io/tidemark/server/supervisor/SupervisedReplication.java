@@ -1,6 +1,5 @@
 package io.tidemark.server.supervisor;
 
-import io.tidemark.server.capture.CaptureWarmup;
 import static io.tidemark.server.supervisor.DatabaseFailures.call;
 import static io.tidemark.server.supervisor.DatabaseFailures.run;
 
@@ -21,6 +20,7 @@ import io.tidemark.server.apply.VisibilityTracker;
 import io.tidemark.server.apply.XaRestorer;
 import io.tidemark.server.capture.BinlogCapture;
 import io.tidemark.server.capture.BinlogRewinder;
+import io.tidemark.server.capture.CaptureWarmup;
 import io.tidemark.server.capture.ErrantGtidReconciler;
 import io.tidemark.server.capture.RecoveryPoint;
 import io.tidemark.server.config.NodeConfig;

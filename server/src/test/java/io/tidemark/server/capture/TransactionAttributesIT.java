@@ -1,10 +1,8 @@
 package io.tidemark.server.capture;
 
-import java.sql.Connection;
-import java.sql.Statement;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.tidemark.server.capture.ReplicatedServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.binlog.TransactionAttributes;
@@ -12,7 +10,9 @@ import io.tidemark.mysql.catalog.TableDefinition;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.LoggedTransaction;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
