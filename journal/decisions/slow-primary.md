@@ -76,7 +76,7 @@ So the wait had to go where commits suffer, and the move where they do not.
 
 ## Handing over when commits suffer
 
-The primary now also reports its mean commit latency. That alone moves nothing, for the reasons above. Together with a run share that is 25 points below a replica's, it shortens the wait from 5 s to 0.2 s.
+The primary now also reports its mean commit latency. That alone moves nothing, for the reasons above. Together with a run share that is 25 points below a replica's, it shortens the wait to as little as 0.2 s.
 Both values are medians of five samples of 250 ms, because a mean would follow a single stall that is already over. Without slow commits, steal time no longer counts; stalls and round trips do as before.
 The threshold of 12 ms plus a round trip lies above the run's usual primaries, nine in ten of which had a mean of 3 to 9 ms. It is absolute, so on a disk whose fsync takes 10 ms, steal time alone suffices.
 
@@ -93,11 +93,16 @@ The old rule gives 15 changes and a longest backlog of 4.6 s in it, against 19 a
 | That from 4 ms; from 14 ms | 81; 52 | 67; 28 | 2.2; 2.1 |
 | That with the median of three samples | 71 | 60 | 2.2 |
 | That with half of the intervals between handovers | 80 | 63 | 2.2 |
-| **The chosen rule: from 12 ms plus a round trip** | 65 | 40 | 2.1 |
+| The second version: from 12 ms plus a round trip | 65 | 40 | 2.1 |
 | That with a pause of 400 ms; of 100 ms | 89; 54 | 40 | 2.3; 2.0 |
+| **The chosen rule, graded by the latency,** with a pause of 400 ms | 90 | 23 | 3.0 |
 
-One percent of the run is 58 shard-seconds, so **the chosen rule does not quite bring the p99 below 100 ms, even in the model.** The threshold of 14 ms looks best only because the model's queue starts to grow exactly there, and does no harm before.
+One percent of the run is 58 shard-seconds, so **the chosen rule does not bring the p99 below 100 ms, even in the model.** The threshold of 14 ms looks best only because the model's queue starts to grow exactly there, and does no harm before.
 Three samples would also follow two unlucky ones on an oversubscribed machine, and were not chosen.
+
+The second version ran on 16 shards of separate machines, where the commit p99 was 36 ms. **Its one handover in the measured minute caused the only two seconds above 210 ms,** at 594 and 541.
+The mean commit had taken 16 ms, which builds no backlog. From the transfer, the election took 40 ms and the promotion 135, without the later warm-up; the rest was probably the writers' handshakes.
+So evidence now grows with the fifth power of the latency: 15 ms must last for 21 s, 20 ms for 5 s, and 30 ms for 0.7 s. That grading has run only in the simulation.
 
 The backoff from 30 s would have blocked most second moves. The n-th latest handover must now be 4n² s old, which allows three in 36 s and 30 in an hour.
 

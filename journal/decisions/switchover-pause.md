@@ -3,7 +3,7 @@
 ## Problem
 
 In the [full-size run](slow-primary.md#the-handovers-of-the-full-size-run), 120 to 270 ms passed from the transfer of leadership to the new primary: about 60 for the election and 130 for the promotion. The writers then had to open 128 TLS connections.
-In the replay of that run's steal time, each 100 ms of pause adds 12 shard-seconds of late writes, of the 58 that the 99th percentile allows.
+In a replay of that run's steal time with 40 handovers, each 100 ms of pause adds 12 shard-seconds of late writes, of the 58 that the 99th percentile allows.
 
 ## Where the time goes
 

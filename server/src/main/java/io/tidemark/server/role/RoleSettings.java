@@ -33,7 +33,7 @@ public record RoleSettings(
             min = "0s",
             max = "1h",
             description =
-                "How long the primary's machine may be much slower than a replica's before that replica takes over; a 25th of it while commits are slow. 0s turns this off")
+                "How long the primary's machine may be much slower than a replica's before that replica takes over; down to a 25th of it while commits are very slow. 0s turns this off")
         Duration slowPrimaryTimeout,
     @Setting(
             defaultValue = "1ms",

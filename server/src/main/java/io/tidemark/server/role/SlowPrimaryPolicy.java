@@ -55,8 +55,16 @@ final class SlowPrimaryPolicy {
   /** While commits are slow, this much more run share justifies a handover. */
   private static final double MIN_URGENT_RUN_SHARE_GAIN = 0.25;
 
-  /** Slow commits add evidence this many times as fast, because the writers' queue grows. */
-  private static final int URGENCY_FACTOR = 25;
+  /** Commits that are this slow, plus a round trip, cause a request after the timeout. */
+  private static final double REFERENCE_COMMIT_MICROS = 20_000;
+
+  /**
+   * A handover delays commits by about half a second, which only a growing queue or long harm
+   * justifies. With a timeout of 5 s, 15 ms take 21 s, and 30 ms take 0.7 s.
+   */
+  private static final int URGENCY_EXPONENT = 5;
+
+  private static final double MAX_URGENCY = 25;
 
   /**
    * The replica that is the worse successor waits this much longer, so that the other asks first.
@@ -112,13 +120,18 @@ final class SlowPrimaryPolicy {
   }
 
   /**
-   * Returns whether {@code primary} commits slowly on a machine that is slower than {@code
-   * candidate}.
+   * Returns how much evidence each second of {@code primary}'s slow commits adds, or 0 unless its
+   * machine is slower than {@code candidate}.
    */
-  static boolean isUrgent(MachineHealth candidate, MachineHealth primary) {
-    return primary.commitLatencyMicros() >= MIN_SLOW_COMMIT_MICROS + candidate.roundTripMicros()
-        && candidate.computeMinRunShare() >= primary.recentRunShare() + MIN_URGENT_RUN_SHARE_GAIN
-        && !isMuchCloser(primary, candidate);
+  static double computeUrgency(MachineHealth candidate, MachineHealth primary) {
+    long latencyMicros = primary.commitLatencyMicros() - candidate.roundTripMicros();
+    if (latencyMicros < MIN_SLOW_COMMIT_MICROS
+        || candidate.computeMinRunShare() < primary.recentRunShare() + MIN_URGENT_RUN_SHARE_GAIN
+        || isMuchCloser(primary, candidate)) {
+      return 0;
+    }
+    return Math.min(
+        MAX_URGENCY, StrictMath.pow(latencyMicros / REFERENCE_COMMIT_MICROS, URGENCY_EXPONENT));
   }
 
   /** Returns whether {@code first} is much faster than {@code second} in some respect. */
@@ -158,11 +171,15 @@ final class SlowPrimaryPolicy {
     }
     boolean isSlower =
         observation != null && isMuchFaster(observation.localHealth(), observation.primaryHealth());
-    boolean isUrgent =
-        observation != null && isUrgent(observation.localHealth(), observation.primaryHealth());
+    double urgency =
+        observation == null
+            ? 0
+            : Math.max(
+                isSlower ? 1 : 0,
+                computeUrgency(observation.localHealth(), observation.primaryHealth()));
     evidenceNs =
-        isSlower || isUrgent
-            ? Math.min(timeoutNs, evidenceNs + (isUrgent ? URGENCY_FACTOR : 1) * elapsedNs)
+        urgency > 0
+            ? Math.min(timeoutNs, evidenceNs + (long) (urgency * elapsedNs))
             : Math.max(0, evidenceNs - DECAY_FACTOR * elapsedNs);
     if (evidenceNs < WITHDRAWAL_SHARE * timeoutNs) {
       request = null;

@@ -81,7 +81,7 @@ class SlowPrimaryPolicyTest {
   void lengthensTheIntervalBetweenHandovers() {
     List<Long> handoverSeconds = new ArrayList<>();
     while (nowNs < TimeUnit.HOURS.toNanos(1)) {
-      if (observePrimary(createStarvedHealth(0.4, 30), 0.05).contains(Action.REQUEST)) {
+      if (observePrimary(createStarvedHealth(0.4, 50), 0.05).contains(Action.REQUEST)) {
         handoverSeconds.add(TimeUnit.NANOSECONDS.toSeconds(nowNs));
         term++;
       }
@@ -112,7 +112,7 @@ class SlowPrimaryPolicyTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "starved with slow commits, 0.6, 20, true",
+    "starved with slow commits, 0.6, 50, true",
     "starved and idle, 0.4, 0, false",
     "starved with fast commits, 0.4, 6, false",
     "overloaded on a machine that is about as good, 0.8, 500, false"
@@ -128,15 +128,25 @@ class SlowPrimaryPolicyTest {
         .containsOnly(isRequestExpected ? Action.REQUEST : Action.NONE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"16, 17", "21, 4", "31, 0.5"})
+  void waitsLongerForLessHarm(long latencyMillis, double minSeconds) {
+    MachineHealth health = createStarvedHealth(0.5, latencyMillis);
+
+    assertThat(observePrimary(health, minSeconds)).containsOnly(Action.NONE);
+    assertThat(observePrimary(health, minSeconds / 2)).contains(Action.REQUEST);
+  }
+
   @Test
   void successorMustBeFasterInBothWindows() {
     MachineHealth primary = createStarvedHealth(0.5, 30);
 
-    assertThat(SlowPrimaryPolicy.isUrgent(new MachineHealth(0.9, 1, 0.9, 500, 0), primary))
-        .isTrue();
-    assertThat(SlowPrimaryPolicy.isUrgent(new MachineHealth(0.6, 1, 1, 500, 0), primary)).isFalse();
-    assertThat(SlowPrimaryPolicy.isUrgent(new MachineHealth(0.9, 1, 0.6, 500, 0), primary))
-        .isFalse();
+    assertThat(SlowPrimaryPolicy.computeUrgency(new MachineHealth(0.9, 1, 0.9, 500, 0), primary))
+        .isPositive();
+    assertThat(SlowPrimaryPolicy.computeUrgency(new MachineHealth(0.6, 1, 1, 500, 0), primary))
+        .isZero();
+    assertThat(SlowPrimaryPolicy.computeUrgency(new MachineHealth(0.9, 1, 0.6, 500, 0), primary))
+        .isZero();
   }
 
   private static MachineHealth createHealth(double runShare, long roundTripMicros) {

@@ -23,7 +23,7 @@ final class CommitQueueModel {
   private static final double LATE_SECONDS = 0.1;
 
   /** From the simulation's instant promotion until the writers commit again. */
-  private static final long RECONNECTION_US = Long.getLong("simulation.pause.ms", 200) * 1000;
+  private static final long RECONNECTION_US = Long.getLong("simulation.pause.ms", 400) * 1000;
 
   /** For how long writes that were due had to wait over 100 ms. */
   double lateSeconds;
