@@ -141,3 +141,9 @@ The fault profile `slow` has no complete run. With the extended load on 4 cores,
 ## The expected failover time
 
 `failover_expected_seconds` showed 1.3 while a follower's log was 25,000 entries behind, and while both replicas had quarantined tables. After a failover, the two followers are the only quorum, so the estimate now adds the slower one's log lag, counts only successors without marks, and is infinite while a peer is missing. Bounding the lag instead would let one slow link limit all commits, although the other follower forms the quorum.
+
+## With a node lost
+
+The rule first required the third node to be a replica. With a zone lost on 16 shards, a machine with a run share of 32% won an election, and committed about 40% of the offered rate for a minute while its only peer was idle.
+The writers' backlog reached 24 s, and fell once the third node had returned and taken over. A switchover needs only the two nodes, so now only the forced election needs the third.
+The starved machine then stays in each quorum and is the only replica, whose backlog [flow control tolerates](starved-commits.md#flow-control-with-a-lost-node).

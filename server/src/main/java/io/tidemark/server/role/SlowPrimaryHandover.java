@@ -138,7 +138,6 @@ final class SlowPrimaryHandover {
         isCurrent(leader)
             && state instanceof Replica
             && local.quarantineRank() == 0
-            && third.isPresent()
             && !context.getSeriesPolicy().isOnlyUpgradedNode(context.nodeId());
     return new SlowPrimaryPolicy.Observation(
         leader.nodeId(),
@@ -159,15 +158,18 @@ final class SlowPrimaryHandover {
   }
 
   /**
-   * Only the preferred requester starts an election, and none while the primary alone may have the
-   * exact result of an unapplied transaction or a prepared XA transaction.
+   * Only the preferred requester starts an election, with another replica as its quorum, and none
+   * while the primary alone may have the exact result of an unapplied transaction or a prepared XA
+   * transaction.
    */
   private boolean canDepose(ConsensusState consensus, ShardMembers members) {
     return deposedTerm != consensus.term()
         && context.watermarks().visible().get() >= context.watermarks().durable().get()
         && members
             .listReachablePeers()
-            .anyMatch(peer -> !peer.nodeId().equals(consensus.leaderId()))
+            .anyMatch(
+                peer ->
+                    !peer.nodeId().equals(consensus.leaderId()) && peer.role() == NodeRole.REPLICA)
         && listRequesterIds(members, consensus.term())
             .allMatch(peerId -> getPreference().compare(context.nodeId(), peerId) < 0)
         && !Switchover.hasInexactXaTransaction(context.getLog());

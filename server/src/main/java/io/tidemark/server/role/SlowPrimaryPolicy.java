@@ -21,8 +21,7 @@ final class SlowPrimaryPolicy {
   /**
    * What a follower knows of its primary.
    *
-   * @param isCandidate whether the local node is a current replica without marks, and the third
-   *     node can form a quorum with it
+   * @param isCandidate whether the local node is a current replica without marks
    * @param thirdId the other replica, or null
    * @param thirdHealth that replica's health, or null
    */

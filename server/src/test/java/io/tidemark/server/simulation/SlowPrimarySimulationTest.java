@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,17 @@ class SlowPrimarySimulationTest {
                 assertThat(requireNonNull(machine.node).listHandovers())
                     .extracting(HandoverStatus.Handover::nodeId)
                     .containsExactly(primary.machine.id));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void slowPrimaryHandsOverToTheOnlyReplica(RepetitionInfo repetition) {
+    startShard(repetition);
+    primary.machine.links.get(repetition.getCurrentRepetition() % 2).target.killNode();
+    primary.machine.startStalling(70_000, 100_000, Long.MAX_VALUE);
+    runForSeconds(15);
+
+    assertThat(listPrimaries()).hasSize(1).doesNotContain(primary);
+    assertThat(simulation.history.counts).doesNotContainKey("elections against slow primaries");
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -193,7 +205,7 @@ class SlowPrimarySimulationTest {
 
   private List<SimulatedNode> listPrimaries() {
     return simulation.machines.stream()
-        .map(machine -> requireNonNull(machine.node))
+        .flatMap(machine -> Stream.ofNullable(machine.node))
         .filter(node -> node.servingState.getRole() == NodeRole.PRIMARY)
         .toList();
   }
