@@ -137,6 +137,7 @@ One shard on 4 cores of a machine with a load average of 30 to 55, 500 tx/s, 4 c
 The probe's thread takes 0.01 cores.
 
 The fault profile `slow` has no complete run. With the extended load on 4 cores, its observers never caught up, so it got the load of `nodes`. At a load average above 200 on 32 cores, a MySQL that was stopped for 70 of every 100 ms then kept its role for the whole 2 minutes. The cause was not isolated. The run-queue time that is subtracted can hide such stalls, and the injector starts a process for each signal, which distorts its periods at that load.
+A later attempt, on 4 cores while the load average rose to 150, injected no fault: in both clusters the observers did not catch up before the first one.
 
 ## The expected failover time
 
