@@ -9,6 +9,7 @@ import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.consensus.ShardMembers;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -128,16 +129,23 @@ final class SlowPrimaryHandover {
     if (primaryTerm != consensus.term() || localHealth == null || leaderHealth == null) {
       return null;
     }
+    Optional<PeerStatus> third =
+        members
+            .listLivePeers()
+            .filter(peer -> !peer.equals(leader) && peer.role() == NodeRole.REPLICA)
+            .findAny();
     boolean isCandidate =
         isCurrent(leader)
             && state instanceof Replica
             && local.quarantineRank() == 0
-            && members
-                .listLivePeers()
-                .anyMatch(peer -> !peer.equals(leader) && peer.role() == NodeRole.REPLICA)
             && !context.getSeriesPolicy().isOnlyUpgradedNode(context.nodeId());
     return new SlowPrimaryPolicy.Observation(
-        leader.nodeId(), leaderHealth, localHealth, isCandidate);
+        leader.nodeId(),
+        leaderHealth,
+        localHealth,
+        isCandidate,
+        third.map(PeerStatus::nodeId).orElse(null),
+        third.map(peer -> peer.state().health()).orElse(null));
   }
 
   private boolean isCurrent(PeerStatus leader) {
@@ -150,15 +158,18 @@ final class SlowPrimaryHandover {
   }
 
   /**
-   * Only the preferred requester starts an election, and none while the primary alone may have the
-   * exact result of an unapplied transaction or a prepared XA transaction.
+   * Only the preferred requester starts an election, with another replica as its quorum, and none
+   * while the primary alone may have the exact result of an unapplied transaction or a prepared XA
+   * transaction.
    */
   private boolean canDepose(ConsensusState consensus, ShardMembers members) {
     return deposedTerm != consensus.term()
         && context.watermarks().visible().get() >= context.watermarks().durable().get()
         && members
             .listReachablePeers()
-            .anyMatch(peer -> !peer.nodeId().equals(consensus.leaderId()))
+            .anyMatch(
+                peer ->
+                    !peer.nodeId().equals(consensus.leaderId()) && peer.role() == NodeRole.REPLICA)
         && listRequesterIds(members, consensus.term())
             .allMatch(peerId -> getPreference().compare(context.nodeId(), peerId) < 0)
         && !Switchover.hasInexactXaTransaction(context.getLog());

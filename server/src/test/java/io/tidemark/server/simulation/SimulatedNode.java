@@ -1,7 +1,6 @@
 package io.tidemark.server.simulation;
 
 import io.tidemark.server.consensus.HandoverStatus;
-import io.tidemark.server.machine.CpuCounters;
 import io.tidemark.server.machine.HealthEstimator;
 import io.tidemark.server.role.RoleContext;
 import io.tidemark.server.role.RoleMachine;
@@ -89,7 +88,7 @@ final class SimulatedNode {
     if (healthEstimator.isSampleDue(nowNs)) {
       consensus
           .getLocalState()
-          .setHealth(healthEstimator.addSample(nowNs, new CpuCounters(0, 0, 0, 0)));
+          .setHealth(healthEstimator.addSample(nowNs, machine.cpuCounters, machine.commitTotals));
     }
     startProbe();
   }
