@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,7 +177,7 @@ public final class Catalog {
   /** Returns whether a child column of {@code foreignKey} is in another cascading key too. */
   public boolean hasSharedColumn(ForeignKey foreignKey) {
     List<Column> columns = foreignKey.childColumns().getColumns();
-    return foreignKeysByChild.getOrDefault(foreignKey.getChildTable(), List.of()).stream()
+    return getKeysOfChild(foreignKey.getChildTable()).stream()
             .filter(key -> !Collections.disjoint(columns, key.childColumns().getColumns()))
             .count()
         > 1;
@@ -185,6 +186,22 @@ public final class Catalog {
   /** Returns the cascading foreign keys that reference {@code parentTable}. */
   public List<ForeignKey> getReferencingKeys(TableName parentTable) {
     return foreignKeysByParent.getOrDefault(parentTable, List.of());
+  }
+
+  /** Returns the cascading foreign keys that {@code childTable} declares. */
+  public List<ForeignKey> getKeysOfChild(TableName childTable) {
+    return foreignKeysByChild.getOrDefault(childTable, List.of());
+  }
+
+  /** Returns whether a cascading key uses a column of {@code table} that a rebuild can change. */
+  public boolean hasKeyOnRecomputedColumn(TableName table) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    names.addAll(getTableDefinition(table).sessionDependentColumns());
+    return Stream.concat(
+            getReferencingKeys(table).stream().flatMap(key -> key.parentColumnNames().stream()),
+            getKeysOfChild(table).stream()
+                .flatMap(key -> key.childColumns().getColumns().stream().map(Column::name)))
+        .anyMatch(names::contains);
   }
 
   /** Returns whether a foreign key cascade can change the rows of {@code table}. */

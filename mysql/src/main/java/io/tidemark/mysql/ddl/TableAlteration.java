@@ -112,6 +112,7 @@ public final class TableAlteration {
     importsTablespace |=
         action.equals("IMPORT") && Set.of("TABLESPACE", "PARTITION").contains(tokens.peekKeyword());
     tokens.acceptKeyword("COLUMN");
+    boolean hadUnknownDefault = hasUnknownDefault;
     switch (action) {
       case "ADD" -> {
         boolean isList = tokens.acceptKeyword("(");
@@ -124,6 +125,8 @@ public final class TableAlteration {
       case "CHANGE" -> parseDefinition(tokens.readIdentifier());
       default -> parseRemainder();
     }
+    // MySQL evaluates a DEFAULT for existing rows only in a new column.
+    hasUnknownDefault = action.equals("ADD") ? hasUnknownDefault : hadUnknownDefault;
   }
 
   private void parseDefinition(String formerName) {

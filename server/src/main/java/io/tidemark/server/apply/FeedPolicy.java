@@ -1,11 +1,11 @@
 package io.tidemark.server.apply;
 
 import io.tidemark.mysql.binlog.rewrite.QuarantineCause;
+import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.quarantine.QuarantineCauseFinder;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Decides in which form a replica receives each transaction. The feed calls it on its thread, in
@@ -27,14 +27,18 @@ public interface FeedPolicy {
   }
 
   /**
-   * Announces the tables that a transaction's cascades can change. Precedes {@link #chooseMode}.
-   */
-  default void followCascades(LoggedTransaction transaction, Set<TableName> cascadeTables) {}
-
-  /**
    * Returns the mode of a transaction that is not skipped.
    *
    * @param causes the tables whose copies it can make differ; see {@link QuarantineCauseFinder}
    */
   FeedMode chooseMode(LoggedTransaction transaction, Map<TableName, QuarantineCause> causes);
+
+  /**
+   * Quarantines the tables to which the cascades of a transaction can spread a difference. Returns
+   * {@code mode}, the result of {@link #chooseMode}, with those tables.
+   */
+  default FeedMode followCascades(
+      LoggedTransaction transaction, TransactionAnalysis analysis, FeedMode mode) {
+    return mode;
+  }
 }

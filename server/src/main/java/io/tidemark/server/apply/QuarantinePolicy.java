@@ -5,11 +5,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.rewrite.QuarantineCause;
+import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
 import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.quarantine.AcceptedLoss;
+import io.tidemark.server.quarantine.CascadeSpread;
 import io.tidemark.server.quarantine.DifferenceRecords;
 import io.tidemark.server.quarantine.QuarantineMark;
 import io.tidemark.server.quarantine.QuarantineReason;
@@ -60,7 +62,6 @@ public final class QuarantinePolicy implements FeedPolicy {
   private int backlogFailureCount;
   private long lastSkippedPosition;
   private volatile long lastVisiblePosition;
-  private Catalog lastCatalog = Catalog.EMPTY;
 
   /**
    * Creates a policy.
@@ -140,45 +141,27 @@ public final class QuarantinePolicy implements FeedPolicy {
     return true;
   }
 
-  /**
-   * A cascade has no row events, so it can move a differing row to another key, and make that row's
-   * children differ. A known cause has marked all connected tables already.
-   */
   @Override
-  public void followCascades(LoggedTransaction transaction, Set<TableName> cascadeTables) {
-    Catalog catalog = transaction.getCatalog();
-    for (TableName table : cascadeTables) {
-      QuarantineMark mark = findUnsettledMark(table);
-      if (mark == null) {
-        continue;
-      }
-      quarantine.widenMark(table, transaction.getPosition());
-      Set<TableName> targets = new HashSet<>(catalog.findCascadeTargets(Set.of(table)));
-      targets.retainAll(cascadeTables);
-      // The tables of a cycle would renew each other's marks for as long as cascades occur.
-      targets.removeIf(
-          target ->
-              findUnsettledMark(target) != null
-                  && catalog.findCascadeTargets(Set.of(target)).contains(table));
-      mark.reasons().stream()
-          .filter(reason -> !reason.includesConnectedTables())
-          .forEach(reason -> markTables(targets, reason, transaction.getPosition()));
+  public FeedMode followCascades(
+      LoggedTransaction transaction, TransactionAnalysis analysis, FeedMode mode) {
+    if (quarantine.isEmpty() || analysis.cascadeTables().isEmpty()) {
+      return mode;
     }
-  }
-
-  /**
-   * Returns the mark of {@code table}, or null if it has none or was equal in its last comparison.
-   */
-  private @Nullable QuarantineMark findUnsettledMark(TableName table) {
-    QuarantineMark mark = quarantine.findMark(table);
-    return mark == null || mark.isStrict() ? null : mark;
+    var spread =
+        new CascadeSpread(
+            quarantine, transaction.getCatalog(), analysis, transaction.getPosition());
+    spread.markDescendants();
+    if (createMode(mode.omittedTables()).needsIdempotent(analysis)) {
+      spread.markSkippableTables();
+    }
+    return createMode(mode.omittedTables());
   }
 
   @Override
   public synchronized FeedMode chooseMode(
       LoggedTransaction transaction, Map<TableName, QuarantineCause> causes) {
     long position = transaction.getPosition();
-    if (!quarantine.isEmpty()) {
+    if (!quarantine.isEmpty() && isDdl(transaction)) {
       followSchemaChanges(transaction);
     }
     markLoggedCauses(transaction, causes.keySet());
@@ -193,7 +176,10 @@ public final class QuarantinePolicy implements FeedPolicy {
       markTables(findAffectedTables(transaction), getFailureReason(transaction), position);
       getCounter(failureCount == 1 ? "upsert" : "omit").increment();
     }
-    Set<TableName> omittedTables = selectOmittedTables(transaction, failureCount);
+    return createMode(selectOmittedTables(transaction, failureCount));
+  }
+
+  private FeedMode createMode(Set<TableName> omittedTables) {
     if (quarantine.isEmpty()) {
       return FeedMode.STRICT;
     }
@@ -253,19 +239,31 @@ public final class QuarantinePolicy implements FeedPolicy {
     }
     if (risk != null && risk != DivergenceRisk.IN_PLACE_REBUILD) {
       markTables(
-          findAffectedTables(transaction),
+          findTablesAtRisk(transaction, findTables(transaction)),
           isDdl(transaction) ? QuarantineReason.INEXACT_DDL : QuarantineReason.INEXACT_TRANSACTION,
           position);
     }
     if (!causeTables.isEmpty()) {
       markTables(
-          transaction.getCatalog().findConnectedTables(causeTables),
+          findTablesAtRisk(transaction, causeTables),
           QuarantineReason.INEXACT_TRANSACTION,
           position);
     }
     if (risk != null || !causeTables.isEmpty()) {
       getCounter("inexact").increment();
     }
+  }
+
+  /**
+   * Returns {@code tables} and those that their unknown changes can have cascaded into. DDL runs no
+   * cascade, but those of later writes can precede {@code OPTIMIZE TABLE} in the log.
+   */
+  private static Set<TableName> findTablesAtRisk(
+      LoggedTransaction transaction, Set<TableName> tables) {
+    Catalog catalog = transaction.getCatalog();
+    return isDdl(transaction) && tables.stream().noneMatch(catalog::hasKeyOnRecomputedColumn)
+        ? tables
+        : catalog.findCascadeTargets(tables);
   }
 
   private static @Nullable DivergenceRisk findRisk(LoggedTransaction transaction) {
@@ -285,31 +283,14 @@ public final class QuarantinePolicy implements FeedPolicy {
     return prepared == null ? null : findRisk(prepared);
   }
 
-  /**
-   * Extends marks to the other tables of a DDL statement, which can move rows, and to new foreign
-   * keys.
-   */
+  /** Extends marks to the other tables of a DDL statement, which can move rows. */
   private void followSchemaChanges(LoggedTransaction transaction) {
-    Catalog catalog = transaction.getCatalog();
-    boolean isNewCatalog = !Objects.equals(catalog, lastCatalog);
-    lastCatalog = catalog;
-    if (!isNewCatalog && !isDdl(transaction)) {
-      return;
-    }
-    Set<TableName> ddlTables = isDdl(transaction) ? findTables(transaction) : Set.of();
+    Set<TableName> tables = findTables(transaction);
     Map<TableName, QuarantineMark> marks = quarantine.getState().marks();
     marks.forEach(
         (table, mark) -> {
-          for (QuarantineReason reason : mark.reasons()) {
-            Set<TableName> tables = new HashSet<>();
-            if (isNewCatalog && reason.includesConnectedTables()) {
-              tables.addAll(catalog.findConnectedTables(Set.of(table)));
-              tables.removeAll(quarantine.getState().marks().keySet());
-            }
-            if (ddlTables.contains(table) || ddlTables.contains(QuarantineState.ALL_TABLES)) {
-              tables.addAll(ddlTables);
-            }
-            markTables(tables, reason, transaction.getPosition());
+          if (tables.contains(table) || tables.contains(QuarantineState.ALL_TABLES)) {
+            mark.reasons().forEach(reason -> markTables(tables, reason, transaction.getPosition()));
           }
         });
   }
@@ -335,6 +316,7 @@ public final class QuarantinePolicy implements FeedPolicy {
     return isDdl(transaction) || groups.size() < 2 ? List.of() : groups;
   }
 
+  /** A failure shows an unknown difference, which can be in any table that a check reads. */
   private static Set<TableName> findAffectedTables(LoggedTransaction transaction) {
     return transaction.getCatalog().findConnectedTables(findTables(transaction));
   }

@@ -90,18 +90,24 @@ final class TransactionSender {
         content == null
             ? TransactionAnalysis.EMPTY
             : rewriter.analyzeTransaction(content.openEvents(), content.getCatalog());
-    policy.followCascades(transaction, analysis.cascadeTables());
-    FeedMode mode = policy.chooseMode(transaction, findCauses(transaction, analysis));
+    FeedMode mode = chooseMode(transaction, analysis, findCauses(transaction, analysis));
     if (analysis.needsStrict()
-        && !isStrict(analysis, mode)
+        && mode.needsIdempotent(analysis)
         && !analysis.suspectTables().stream().allMatch(mode::isQuarantined)) {
       Map<TableName, QuarantineCause> causes = new HashMap<>();
       analysis
           .suspectTables()
           .forEach(table -> causes.put(table, QuarantineCause.SUSPECT_BESIDE_QUARANTINE));
-      mode = policy.chooseMode(transaction, causes);
+      mode = chooseMode(transaction, analysis, causes);
     }
     return new Plan(transaction, content, analysis, mode);
+  }
+
+  private FeedMode chooseMode(
+      LoggedTransaction transaction,
+      TransactionAnalysis analysis,
+      Map<TableName, QuarantineCause> causes) {
+    return policy.followCascades(transaction, analysis, policy.chooseMode(transaction, causes));
   }
 
   private Map<TableName, QuarantineCause> findCauses(
@@ -148,7 +154,7 @@ final class TransactionSender {
       tableSizes.resetCounts(plan.analysis.keylessInsertCounts().keySet());
     }
     Set<TableName> smallTables = tableSizes.selectSmallTables(plan.analysis.keylessInsertCounts());
-    applier.setIdempotent(!isStrict(plan.analysis, plan.mode));
+    selectApplierMode(plan.analysis, plan.mode);
     int serverId =
         transaction.getKind() == TransactionKind.DDL
             ? eventMarker.chooseServerId(transaction)
@@ -173,10 +179,18 @@ final class TransactionSender {
         content::openCorrectedEvents, content.getCatalog(), plan.analysis, options, sink);
   }
 
-  private static boolean isStrict(TransactionAnalysis analysis, FeedMode mode) {
-    return analysis.needsStrict()
-        ? analysis.tables().stream().noneMatch(mode::isQuarantined)
-        : !analysis.needsIdempotent() && mode.quarantinedTables().isEmpty();
+  /**
+   * IDEMPOTENT silently skips a cascade that a differing row makes fail. Other rows have no checks
+   * during a quarantine, so they need no change of the mode, which would drain the applier.
+   */
+  private void selectApplierMode(TransactionAnalysis analysis, FeedMode mode)
+      throws IOException, SQLException {
+    boolean needsIdempotent = mode.needsIdempotent(analysis);
+    if (needsIdempotent
+        || mode.quarantinedTables().isEmpty()
+        || !analysis.cascadeTables().isEmpty()) {
+      applier.setIdempotent(needsIdempotent);
+    }
   }
 
   private static BinlogEvent readGtidEvent(LoggedTransaction transaction) {

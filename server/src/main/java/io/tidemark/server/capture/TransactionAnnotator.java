@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the attributes of transactions that wait for their acknowledgment. Not thread-safe. */
@@ -177,14 +178,14 @@ final class TransactionAnnotator {
   private TransactionAttributes describeDdl(Gtid gtid, DdlStatement statement, Catalog catalog)
       throws SQLException {
     List<TableName> tables = statement.getTables();
-    boolean hasExpressions =
-        catalogTracker.isStaleFor(tables)
-            || tables.stream()
-                .map(catalogTracker.getCatalog()::getTableDefinition)
-                .anyMatch(TableDefinition::hasExpressions);
+    boolean hasExpressions = mayHaveDefinition(tables, TableDefinition::hasExpressions);
     // An account statement that blocks this lookup also blocks those of assessDdl.
     String timeZone = inspector.readDdlTimeZone(statement, hasExpressions);
-    DivergenceRisk risk = inspector.assessDdl(statement, hasExpressions);
+    DivergenceRisk risk =
+        inspector.assessDdl(
+            statement,
+            hasExpressions,
+            mayHaveDefinition(tables, TableDefinition::canChangeInRebuild));
     String tableOptions =
         statement.getQuery().isGeneratedCreateTable() && !tables.isEmpty()
             ? inspector.readTableOptions(tables.get(0))
@@ -218,6 +219,11 @@ final class TransactionAnnotator {
         conversions == null ? null : tableMoves.addStatement(conversions),
         tableOptions,
         List.of());
+  }
+
+  private boolean mayHaveDefinition(List<TableName> tables, Predicate<TableDefinition> condition) {
+    return catalogTracker.isStaleFor(tables)
+        || tables.stream().map(catalogTracker.getCatalog()::getTableDefinition).anyMatch(condition);
   }
 
   private static @Nullable List<TableName> limitTables(Collection<TableName> tables) {

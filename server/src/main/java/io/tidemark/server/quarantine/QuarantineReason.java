@@ -24,9 +24,4 @@ public enum QuarantineReason {
   public boolean isKnownCause() {
     return this == INEXACT_TRANSACTION || this == INEXACT_DDL || this == APPLIER_FAILURE;
   }
-
-  /** Returns whether the tables that foreign keys connect to the table are quarantined with it. */
-  public boolean includesConnectedTables() {
-    return isKnownCause();
-  }
 }

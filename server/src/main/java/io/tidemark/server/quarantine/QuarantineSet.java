@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +62,9 @@ public final class QuarantineSet {
   /** The position of the last {@link #widenMark} of each marked table. */
   private final Map<TableName, Long> widenedPositions = new HashMap<>();
 
+  /** The last position of {@link #spreadMark} for each marked target, and each of its sources. */
+  private final Map<TableName, Map<TableName, Long>> spreadPositions = new HashMap<>();
+
   /** The first cause of each mark, unless the mark came with a data directory. */
   private final Map<TableName, Long> firstPositions = new ConcurrentHashMap<>();
 
@@ -77,6 +81,7 @@ public final class QuarantineSet {
     }
     store = newStore;
     widenedPositions.clear();
+    spreadPositions.clear();
     releaseCount.incrementAndGet();
     publishState(storedState);
   }
@@ -169,6 +174,36 @@ public final class QuarantineSet {
   }
 
   /**
+   * Quarantines {@code targets}, because a difference in {@code source} can reach them at {@code
+   * position}. Does nothing unless the mark of {@code source} has a known cause. For a target that
+   * has such a mark already, an earlier comparison stays valid if it found both tables equal, so
+   * that continuous cascades do not prolong a quarantine.
+   */
+  public synchronized void spreadMark(
+      TableName source, Collection<TableName> targets, long position) {
+    QuarantineMark sourceMark = state.marks().get(source);
+    if (sourceMark == null || !sourceMark.hasKnownCause()) {
+      return;
+    }
+    List<TableName> uncoveredTargets = new ArrayList<>();
+    for (TableName target : targets) {
+      spreadPositions
+          .computeIfAbsent(target, table -> new HashMap<>())
+          .merge(source, position, Math::max);
+      QuarantineMark mark = state.marks().get(target);
+      if (mark == null
+          || !mark.hasKnownCause()
+          || mark.keys() != null
+          || (mark.isStrict() && !sourceMark.isStrict())) {
+        uncoveredTargets.add(target);
+      }
+    }
+    if (!uncoveredTargets.isEmpty()) {
+      markTables(uncoveredTargets, QuarantineReason.INEXACT_TRANSACTION, position);
+    }
+  }
+
+  /**
    * Makes a mark of {@code table} cover all rows, because its differences can reach other keys at
    * {@code position}. Unlike a new cause, this keeps an earlier equal comparison valid.
    */
@@ -219,6 +254,7 @@ public final class QuarantineSet {
     updateComparedMarks(tables, comparedPosition, mark -> null);
     liftedTables.removeAll(state.marks().keySet());
     widenedPositions.keySet().removeAll(liftedTables);
+    spreadPositions.keySet().removeAll(liftedTables);
     if (!firstPositions.keySet().containsAll(liftedTables)) {
       unreproducedEndCount.incrementAndGet();
     }
@@ -289,16 +325,36 @@ public final class QuarantineSet {
       long comparedPosition,
       Function<QuarantineMark, @Nullable QuarantineMark> update) {
     Map<TableName, QuarantineMark> marks = new HashMap<>(state.marks());
-    for (TableName table : tables) {
-      if (!table.equals(QuarantineState.ALL_TABLES)) {
-        marks.computeIfPresent(
-            table, (name, mark) -> mark.position() <= comparedPosition ? update.apply(mark) : mark);
-      }
+    for (TableName table : selectComparedTables(tables, comparedPosition)) {
+      marks.computeIfPresent(table, (name, mark) -> update.apply(mark));
     }
     if (!marks.equals(state.marks())) {
       releaseCount.incrementAndGet();
       storeState(new QuarantineState(marks, state.cloneReason()));
     }
+  }
+
+  /** Returns those of {@code tables} that nothing after {@code position} can have made differ. */
+  private Set<TableName> selectComparedTables(Collection<TableName> tables, long position) {
+    Set<TableName> selected = new HashSet<>(tables);
+    selected.remove(QuarantineState.ALL_TABLES);
+    selected.removeIf(
+        table -> {
+          QuarantineMark mark = state.marks().get(table);
+          return mark != null && mark.position() > position;
+        });
+    for (boolean hasChanged = true; hasChanged; ) {
+      Set<TableName> equalTables = Set.copyOf(selected);
+      hasChanged =
+          selected.removeIf(
+              table ->
+                  spreadPositions.getOrDefault(table, Map.of()).entrySet().stream()
+                      .anyMatch(
+                          spread ->
+                              spread.getValue() > position
+                                  && !equalTables.contains(spread.getKey())));
+    }
+    return selected;
   }
 
   private void storeState(QuarantineState newState) {

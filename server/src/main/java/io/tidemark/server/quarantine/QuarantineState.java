@@ -1,5 +1,6 @@
 package io.tidemark.server.quarantine;
 
+import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.RowWriter;
 import io.tidemark.protocol.row.TableName;
@@ -39,6 +40,16 @@ public record QuarantineState(Map<TableName, QuarantineMark> marks, @Nullable St
     Map<TableName, QuarantineMark> allMarks = new HashMap<>(marks);
     other.marks.forEach((table, mark) -> allMarks.merge(table, mark, QuarantineMark::merge));
     return new QuarantineState(allMarks, cloneReason == null ? other.cloneReason : cloneReason);
+  }
+
+  /** Returns this state with each known cause on all tables that foreign keys connect, too. */
+  public QuarantineState withConnectedTables(Catalog catalog) {
+    var mark = new QuarantineMark(Set.of(QuarantineReason.INEXACT_TRANSACTION), 0, null, false);
+    Map<TableName, QuarantineMark> allMarks = new HashMap<>(marks);
+    for (TableName table : catalog.findConnectedTables(listInexactTables())) {
+      allMarks.merge(table, mark, (own, added) -> own.hasKnownCause() ? own : own.merge(added));
+    }
+    return new QuarantineState(allMarks, cloneReason);
   }
 
   /**

@@ -107,7 +107,7 @@ final class RepairCoordinator {
           if (progress.getUndecidedNodeIds().isEmpty()
               && tableMarks.stream()
                   .flatMap(mark -> mark.reasons().stream())
-                  .anyMatch(QuarantineReason::includesConnectedTables)) {
+                  .anyMatch(QuarantineReason::isKnownCause)) {
             connectedTables.add(table);
           } else {
             groups.add(List.of(table));

@@ -2,8 +2,10 @@ package io.tidemark.server.supervisor;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.consensus.Consensus;
+import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.log.store.LogFiles;
 import io.tidemark.server.quarantine.QuarantineMark;
@@ -48,7 +50,16 @@ final class QuarantineFile {
         SERVICE_NAME,
         (peerId, request) ->
             CompletableFuture.completedFuture(
-                quarantine.getStateSince(ByteBuffer.wrap(request).getLong()).toByteArray()));
+                getStateForPeer(ByteBuffer.wrap(request).getLong()).toByteArray()));
+  }
+
+  /** A clone on release e2265c8d follows no cascade from a known cause, so it needs wider marks. */
+  private QuarantineState getStateForPeer(long position) {
+    QuarantineState state = quarantine.getStateSince(position);
+    Catalog catalog = consensus.getLog().getCatalog();
+    return catalog == null || consensus.isEnabled(NodeCapability.LOG_FORMAT_3)
+        ? state
+        : state.withConnectedTables(catalog);
   }
 
   /** Loads the marks of the current data, none of whose causes is after {@code lastPosition}. */

@@ -17,6 +17,7 @@ import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.capture.inspection.CapturedTransaction;
 import io.tidemark.server.capture.inspection.WriterInspector;
+import io.tidemark.server.capture.inspection.WriterInspector.RowLookup;
 import io.tidemark.server.log.LoggedTransaction;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ public final class InexactCascadeDetector {
   private final TransactionRewriter rewriter = new TransactionRewriter();
   private final TransactionDecoder decoder = new TransactionDecoder();
   private final Map<TableName, LastWrite> lastWritesByTable = new HashMap<>();
+  private final RecentUncheckedRows uncheckedRows = new RecentUncheckedRows();
   private final PreparedCascades preparedCascades;
 
   public InexactCascadeDetector(
@@ -115,7 +117,18 @@ public final class InexactCascadeDetector {
               || write.getSecondsExcluding(connectionId) < captured.getStartSeconds();
         });
     return mayCascadeInto(children, captured, catalog)
-        && mayLeaveMatchingRow(children, captured, catalog);
+        && mayLeaveMatchingRow(children, captured, catalog)
+        && mayHaveChangedParent(children, captured, catalog);
+  }
+
+  /**
+   * A cascade reaches a row only by changing its parent row, and the waiting writer still holds the
+   * lock of each row that it has changed.
+   */
+  private boolean mayHaveChangedParent(
+      Set<TableName> children, CapturedTransaction captured, Catalog catalog) throws SQLException {
+    Set<RowLookup> parents = uncheckedRows.findParents(children, captured, catalog);
+    return parents == null || !inspector.areRowsUnchanged(parents);
   }
 
   /** Returns false only if the primary has no row that a cascade into {@code tables} matches. */
@@ -142,6 +155,9 @@ public final class InexactCascadeDetector {
   }
 
   private void recordUncheckedWrites(CapturedTransaction captured, Catalog catalog) {
+    if (captured.getUncheckedTables().stream().anyMatch(catalog::isCascadeTarget)) {
+      uncheckedRows.addTransaction(captured, catalog, isChunked(captured));
+    }
     for (TableName table : captured.getUncheckedTables()) {
       if (catalog.isCascadeTarget(table)) {
         long connectionId = captured.getConnectionId();

@@ -1,13 +1,17 @@
 package io.tidemark.server.capture.inspection;
 
+import com.mysql.cj.exceptions.MysqlErrorNumbers;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.protocol.row.TableName;
+import io.tidemark.server.capture.inspection.WriterInspector.RowLookup;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.StringJoiner;
 
@@ -56,6 +60,42 @@ final class UncommittedRows {
       }
       setting.execute("SET TRANSACTION ISOLATION LEVEL READ UNCOMMITTED");
       return query.executeQuery().next() || hasOtherWriter(connection, conditions, writerId);
+    }
+  }
+
+  /** Returns true only if each of {@code lookups} finds a row, and meets no exclusive lock. */
+  static boolean areUnlocked(Connection connection, Collection<RowLookup> lookups)
+      throws SQLException {
+    if (lookups.isEmpty() || lookups.size() > MAX_CONDITION_COUNT) {
+      return lookups.isEmpty();
+    }
+    StringJoiner sql = new StringJoiner(" UNION ALL ");
+    List<Object> values = new ArrayList<>();
+    for (RowLookup lookup : lookups) {
+      StringJoiner comparisons = new StringJoiner(" AND ");
+      lookup
+          .columnNames()
+          .forEach(name -> comparisons.add(TableName.quoteIdentifier(name) + " = ?"));
+      sql.add(
+          "(SELECT COUNT(*) FROM %s WHERE %s FOR SHARE NOWAIT)"
+              .formatted(lookup.table().toSql(), comparisons));
+      values.addAll(lookup.values());
+    }
+    try (PreparedStatement query = connection.prepareStatement(sql.toString())) {
+      for (int index = 0; index < values.size(); index++) {
+        query.setObject(index + 1, values.get(index));
+      }
+      for (ResultSet counts = query.executeQuery(); counts.next(); ) {
+        if (counts.getLong(1) == 0) {
+          return false;
+        }
+      }
+      return true;
+    } catch (SQLException e) {
+      if (e.getErrorCode() != MysqlErrorNumbers.ER_LOCK_NOWAIT) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -99,6 +99,9 @@ public final class WriterInspector {
    */
   public record MetadataLocks(Set<TableName> writtenTables, Set<TableName> functions) {}
 
+  /** The rows of {@code table} that have {@code values} in the indexed {@code columnNames}. */
+  public record RowLookup(TableName table, List<String> columnNames, List<Object> values) {}
+
   /** A session's counters. {@code rollbackCount} covers both statements and transactions. */
   public record SessionCounters(long rollbackCount, long statementCount) {}
 
@@ -172,6 +175,14 @@ public final class WriterInspector {
   }
 
   /**
+   * Returns true only if each of {@code keys} has a row, and no open transaction has changed any
+   * row with one of them.
+   */
+  public boolean areRowsUnchanged(Collection<RowLookup> keys) throws SQLException {
+    return isKnownTrue(connection -> UncommittedRows.areUnlocked(connection, keys));
+  }
+
+  /**
    * Returns true only if no statement of a writer's transaction ran under {@code LOCK TABLES}. That
    * mode starts with a commit, and its locks outlast the commit that ends it.
    */
@@ -226,8 +237,10 @@ public final class WriterInspector {
    * null. A fact that cannot be read counts as a risk.
    *
    * @param hasExpressions whether the statement's tables can have had expressions before it
+   * @param canChangeInRebuild whether a rebuild of the statement's tables can change their rows
    */
-  public @Nullable DivergenceRisk assessDdl(DdlStatement statement, boolean hasExpressions)
+  public @Nullable DivergenceRisk assessDdl(
+      DdlStatement statement, boolean hasExpressions, boolean canChangeInRebuild)
       throws SQLException {
     TableAlteration alteration = new TableAlteration(statement.getQuery().createTokenizer());
     if (statement.getTables().isEmpty()) {
@@ -245,7 +258,7 @@ public final class WriterInspector {
             && alteration.canRebuildInPlace(false)
             && alteration.canRebuildInPlace(usesOldAlterTable(writerId));
     // MySQL logs OPTIMIZE after it releases the table, so later writes can precede it in the log.
-    boolean isReordered = hasExpressions && DdlStatement.isMaintenance(statement.getQuery());
+    boolean isReordered = canChangeInRebuild && DdlStatement.isMaintenance(statement.getQuery());
     boolean isInexact =
         mayNumberRows(statement.getTables().get(0), alteration)
             || isReordered
