@@ -52,6 +52,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Scheduling a group's handlers](decisions/handler-scheduling.md)
 - [Fairness between API keys on the HTTP listener](decisions/http-fairness.md)
 - [Reading the catalog after DDL](decisions/incremental-catalog.md)
+- [Logging catalog changes](decisions/catalog-changes.md)
 - [Rows that do not fit the heap](decisions/large-row-limits.md)
 - [Start time, and 48 shards on one machine](decisions/launcher-and-local-cluster.md)
 - [The log fetch and the archive's units](decisions/log-fetch.md)
@@ -70,6 +71,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [A primary without fsync](decisions/primary-without-fsync.md)
 - [The Python client](decisions/python-client.md)
 - [Quarantining tables](decisions/quarantine.md)
+- [Quarantining only what can differ](decisions/narrow-quarantines.md)
 - [What a Raft entry costs](decisions/raft-hand-offs.md)
 - [Fitting JRaft to a long, directly readable log](decisions/raft-integration.md)
 - [Simple consumers after a pause](decisions/read-ahead.md)

@@ -28,6 +28,6 @@ One run of `bench --traffic plain,frequent-ddl` at 300 tx/s, whose 5,000 tables 
 
 ## Not built
 
-- **Logging differences.** A changed catalog is logged whole, and decoded by the thread that applies the log. With thousands of foreign keys that is now the larger cost. It needs a new entry type.
+- **Logging differences** followed [later](catalog-changes.md).
 - **Reading beside the capture,** which would also hide a full read. The capture's pause is what keeps further DDL from committing during the read.
   A full read remains for an unrecognized statement, and for a non-ASCII name in a generated statement or in one that is not UTF-8.

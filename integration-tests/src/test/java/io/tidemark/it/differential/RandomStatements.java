@@ -77,12 +77,14 @@ final class RandomStatements {
   private final RandomSchema schema;
   private final Choices choices;
   private final String sessionName;
+  private List<RandomSchema.Table> usableTables;
   private int xaCount;
 
   RandomStatements(RandomSchema schema, String sessionName, Choices choices) {
     this.schema = schema;
     this.sessionName = sessionName;
     this.choices = choices;
+    usableTables = schema.getTables();
   }
 
   /** Returns statements after which the session has no transaction and no lock. */
@@ -134,12 +136,19 @@ final class RandomStatements {
             : List.of("XA END" + xid, "XA PREPARE" + xid, "XA " + nextOutcome() + xid));
   }
 
+  /** Rows that MySQL omits under the lock of one table quarantine only a part of the schema. */
   private List<String> nextLockedTransaction() {
+    if (choices.nextBoolean(75)) {
+      usableTables = List.of(choices.selectOne(schema.getTables()));
+    }
     String locks =
-        schema.getTables().stream().map(table -> table.name() + " WRITE").collect(joining(", "));
-    return wrapTransaction(
-        List.of("SET autocommit = 0", "LOCK TABLES " + locks + ", " + sessionName + " WRITE"),
-        List.of(nextOutcome(), "UNLOCK TABLES", "SET autocommit = 1"));
+        usableTables.stream().map(table -> table.name() + " WRITE").collect(joining(", "));
+    List<String> statements =
+        wrapTransaction(
+            List.of("SET autocommit = 0", "LOCK TABLES " + locks + ", " + sessionName + " WRITE"),
+            List.of(nextOutcome(), "UNLOCK TABLES", "SET autocommit = 1"));
+    usableTables = schema.getTables();
+    return statements;
   }
 
   private List<String> nextTemporaryTableUse() {
@@ -182,7 +191,7 @@ final class RandomStatements {
 
   private String nextPart(String placeholder) {
     return switch (placeholder) {
-      case "table" -> choices.selectOne(schema.getTables()).name();
+      case "table" -> choices.selectOne(usableTables).name();
       case "columns" -> BASE_COLUMNS;
       case "ignore" -> choices.selectOne("", "", "IGNORE");
       case "id" -> String.valueOf(choices.nextInt(1, MAX_ID));

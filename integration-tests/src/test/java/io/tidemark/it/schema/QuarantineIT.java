@@ -279,24 +279,6 @@ class QuarantineIT {
   }
 
   @Test
-  void inexactDdlQuarantinesConnectedTables() throws Exception {
-    cluster.executeSql(
-        0,
-        "CREATE TABLE shop.owners (id INT PRIMARY KEY) SELECT 1 id",
-        "CREATE TABLE shop.assets (id INT, FOREIGN KEY (id) REFERENCES shop.owners (id))",
-        "SET div_precision_increment = 20",
-        "ALTER TABLE shop.owners ADD share DECIMAL(30, 20) DEFAULT (id / 3)");
-
-    waitUntilRepaired();
-    cluster.assertAllCopiesReturn("SELECT share FROM shop.owners", "0.33333333333333333333");
-    for (NodeStatus replica : cluster.getReplicas(0)) {
-      assertThat(cluster.getLogFile(replica.id()))
-          .content()
-          .containsPattern("Quarantined .*shop.assets");
-    }
-  }
-
-  @Test
   void writeToAQuarantinedTableWithAnExplicitFtsDocIdCausesNoClone() throws Exception {
     cluster.executeSql(
         0,

@@ -1,15 +1,12 @@
 package io.tidemark.mysql.catalog;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toUnmodifiableList;
-
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +17,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,16 +36,16 @@ public final class Catalog {
               + "\\u1E00-\\u1E94\\u1EA0-\\u1EF8\\u1F08-\\u212B\\u2160-\\u216F\\u24B6-\\u24CF"
               + "\\uFF21-\\uFF3A]");
 
-  private final List<ForeignKey> foreignKeys;
-  private final Set<TableName> virtualColumnTables;
   private final boolean hasLowerCaseNames;
-  private final Map<TableName, List<ForeignKey>> foreignKeysByParent;
-  private final Map<TableName, List<ForeignKey>> foreignKeysByChild;
-  private final Map<TableName, Set<List<String>>> cascadeColumnsByChild;
   private final Set<TableName> inexactParents;
-  private final @Nullable Map<TableName, TableDefinition> definitions;
-  private final List<TableReference> references;
-  private final Map<TableName, Set<TableName>> neighborsByTable = new HashMap<>();
+
+  /** Null until their first use, so that a replay of many changes builds no indexes for each. */
+  private volatile @Nullable CatalogTables tables;
+
+  /** What {@link #tables} derive from, or null once they are set. */
+  private volatile @Nullable Derivation derivation;
+
+  private record Derivation(Catalog base, CatalogChange change) {}
 
   /**
    * Creates a catalog of format version 1.
@@ -80,28 +76,25 @@ public final class Catalog {
       @Nullable Map<TableName, TableDefinition> definitions,
       List<TableReference> references,
       Set<TableName> inexactParents) {
-    this.definitions = definitions;
-    this.references = references;
-    for (TableReference reference : references) {
-      addNeighbor(reference.childTable(), reference.parentTable());
-      addNeighbor(reference.parentTable(), reference.childTable());
-    }
-    this.foreignKeys = List.copyOf(foreignKeys);
-    this.virtualColumnTables = new TreeSet<>(virtualColumnTables);
+    this(
+        new CatalogTables(foreignKeys, virtualColumnTables, definitions, references),
+        hasLowerCaseNames,
+        inexactParents);
+  }
+
+  Catalog(
+      @Nullable CatalogTables tables, boolean hasLowerCaseNames, Set<TableName> inexactParents) {
+    this.tables = tables;
     this.hasLowerCaseNames = hasLowerCaseNames;
-    this.foreignKeysByChild =
-        foreignKeys.stream().collect(groupingBy(ForeignKey::getChildTable, toUnmodifiableList()));
-    this.foreignKeysByParent =
-        foreignKeys.stream().collect(groupingBy(ForeignKey::parentTable, toUnmodifiableList()));
-    this.cascadeColumnsByChild =
-        foreignKeys.stream()
-            .collect(
-                groupingBy(
-                    ForeignKey::getChildTable,
-                    Collectors.mapping(
-                        key -> key.childColumns().getColumns().stream().map(Column::name).toList(),
-                        Collectors.toUnmodifiableSet())));
     this.inexactParents = Collections.unmodifiableSet(new TreeSet<>(inexactParents));
+  }
+
+  /** Returns this catalog after {@code change}, in a time that is independent of its size. */
+  public Catalog withChange(CatalogChange change) {
+    Catalog entries = change.entries();
+    Catalog result = new Catalog(null, entries.hasLowerCaseNames, entries.inexactParents);
+    result.derivation = new Derivation(this, change);
+    return result;
   }
 
   /**
@@ -113,20 +106,19 @@ public final class Catalog {
   public Catalog withTableDefinitions(
       Map<TableName, TableDefinition> newDefinitions, Collection<TableReference> newReferences) {
     return new Catalog(
-        foreignKeys,
-        virtualColumnTables,
+        getTables().foreignKeys,
+        getTables().virtualColumnTables,
         hasLowerCaseNames,
         new TreeMap<>(newDefinitions),
         List.copyOf(newReferences),
         inexactParents);
   }
 
-  /** Returns this catalog with {@code tables} as its {@link #getInexactParents}. */
-  public Catalog withInexactParents(Set<TableName> tables) {
-    return tables.equals(inexactParents)
+  /** Returns this catalog with {@code parents} as its {@link #getInexactParents}. */
+  public Catalog withInexactParents(Set<TableName> parents) {
+    return parents.equals(inexactParents)
         ? this
-        : new Catalog(
-            foreignKeys, virtualColumnTables, hasLowerCaseNames, definitions, references, tables);
+        : new Catalog(getTables(), hasLowerCaseNames, parents);
   }
 
   /**
@@ -140,16 +132,17 @@ public final class Catalog {
 
   /** Returns this catalog in format version 1, which every release reads. */
   public Catalog withoutTableDefinitions() {
-    return new Catalog(foreignKeys, virtualColumnTables, hasLowerCaseNames);
+    return new Catalog(getTables().foreignKeys, getTables().virtualColumnTables, hasLowerCaseNames);
   }
 
   /** Returns whether this catalog has format version 2. */
   public boolean hasTableDefinitions() {
-    return definitions != null;
+    return derivation != null || getTables().definitions != null;
   }
 
   /** Returns the definition of {@code table}, which is the default if there is no such table. */
   public TableDefinition getTableDefinition(TableName table) {
+    Map<TableName, TableDefinition> definitions = getTables().definitions;
     return definitions == null
         ? TableDefinition.UNKNOWN
         : definitions.getOrDefault(table, TableDefinition.DEFAULT);
@@ -161,12 +154,14 @@ public final class Catalog {
    */
   public Set<TableName> findConnectedTables(Collection<TableName> tables) {
     return computeClosure(
-        tables, table -> neighborsByTable.getOrDefault(table, Set.of()), table -> table);
+        tables,
+        table -> getTables().neighborsByTable.getOrDefault(table, Set.of()),
+        table -> table);
   }
 
   /** Returns whether {@code table} is the parent or the child of a foreign key. */
   public boolean hasForeignKey(TableName table) {
-    return neighborsByTable.containsKey(table);
+    return getTables().neighborsByTable.containsKey(table);
   }
 
   /** Returns {@code tables} and all into which their changes can cascade. */
@@ -185,12 +180,12 @@ public final class Catalog {
 
   /** Returns the cascading foreign keys that reference {@code parentTable}. */
   public List<ForeignKey> getReferencingKeys(TableName parentTable) {
-    return foreignKeysByParent.getOrDefault(parentTable, List.of());
+    return getTables().foreignKeysByParent.getOrDefault(parentTable, List.of());
   }
 
   /** Returns the cascading foreign keys that {@code childTable} declares. */
   public List<ForeignKey> getKeysOfChild(TableName childTable) {
-    return foreignKeysByChild.getOrDefault(childTable, List.of());
+    return getTables().foreignKeysByChild.getOrDefault(childTable, List.of());
   }
 
   /** Returns whether a cascading key uses a column of {@code table} that a rebuild can change. */
@@ -206,19 +201,20 @@ public final class Catalog {
 
   /** Returns whether a foreign key cascade can change the rows of {@code table}. */
   public boolean isCascadeTarget(TableName table) {
-    return foreignKeysByChild.containsKey(table);
+    return getTables().foreignKeysByChild.containsKey(table);
   }
 
   /** Returns the children of all cascading foreign keys. */
   public Set<TableName> getCascadeTargets() {
-    return Collections.unmodifiableSet(foreignKeysByChild.keySet());
+    return Collections.unmodifiableSet(getTables().foreignKeysByChild.keySet());
   }
 
   /** Returns the policy of logged rows of {@code schema}, whose table map gives {@code base}. */
   public CachePolicy restrictPolicy(TableSchema schema, CachePolicy base) {
     CachePolicy policy =
-        base.withCascadeColumns(cascadeColumnsByChild.getOrDefault(schema.getTable(), Set.of()));
-    if (!virtualColumnTables.contains(schema.getTable())) {
+        base.withCascadeColumns(
+            getTables().cascadeColumnsByChild.getOrDefault(schema.getTable(), Set.of()));
+    if (!getTables().virtualColumnTables.contains(schema.getTable())) {
       return policy;
     }
     return hasTableDefinitions()
@@ -227,18 +223,19 @@ public final class Catalog {
   }
 
   public Set<TableName> getVirtualColumnTables() {
-    return Collections.unmodifiableSet(virtualColumnTables);
+    return Collections.unmodifiableSet(getTables().virtualColumnTables);
   }
 
   List<ForeignKey> getForeignKeys() {
-    return foreignKeys;
+    return getTables().foreignKeys;
   }
 
   List<TableReference> getReferences() {
-    return references;
+    return getTables().references;
   }
 
   Map<TableName, TableDefinition> getTableDefinitions() {
+    Map<TableName, TableDefinition> definitions = getTables().definitions;
     return definitions == null ? Map.of() : Collections.unmodifiableMap(definitions);
   }
 
@@ -273,8 +270,23 @@ public final class Catalog {
         .replaceAll(match -> String.valueOf(Character.toLowerCase(match.group().charAt(0))));
   }
 
-  private void addNeighbor(TableName table, TableName neighbor) {
-    neighborsByTable.computeIfAbsent(table, key -> new LinkedHashSet<>()).add(neighbor);
+  CatalogTables getTables() {
+    CatalogTables result = tables;
+    return result == null ? deriveTables() : result;
+  }
+
+  private synchronized CatalogTables deriveTables() {
+    Deque<CatalogChange> changes = new ArrayDeque<>();
+    Catalog base = this;
+    for (Derivation step = derivation; step != null; step = base.derivation) {
+      changes.addFirst(step.change);
+      base = step.base;
+    }
+    CatalogTables baseTables = Objects.requireNonNull(base.tables);
+    CatalogTables result = changes.isEmpty() ? baseTables : baseTables.applyChanges(changes);
+    tables = result;
+    derivation = null;
+    return result;
   }
 
   private static <E> Set<TableName> computeClosure(
@@ -295,24 +307,33 @@ public final class Catalog {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Catalog catalog
-        && hasLowerCaseNames == catalog.hasLowerCaseNames
-        && Objects.equals(definitions, catalog.definitions)
-        && references.equals(catalog.references)
-        && inexactParents.equals(catalog.inexactParents)
-        && foreignKeys.equals(catalog.foreignKeys)
-        && virtualColumnTables.equals(catalog.virtualColumnTables);
+    return this == other
+        || (other instanceof Catalog catalog
+            && hasLowerCaseNames == catalog.hasLowerCaseNames
+            && Objects.equals(getTables().definitions, catalog.getTables().definitions)
+            && getTables().references.equals(catalog.getTables().references)
+            && inexactParents.equals(catalog.inexactParents)
+            && getTables().foreignKeys.equals(catalog.getTables().foreignKeys)
+            && getTables().virtualColumnTables.equals(catalog.getTables().virtualColumnTables));
   }
 
   @Override
   public int hashCode() {
     return Objects.hash(
-        foreignKeys, virtualColumnTables, hasLowerCaseNames, definitions, references);
+        getTables().foreignKeys,
+        getTables().virtualColumnTables,
+        hasLowerCaseNames,
+        getTables().definitions,
+        getTables().references);
   }
 
   @Override
   public String toString() {
     return "Catalog[foreignKeys=%s, virtualColumnTables=%s, definitions=%s, references=%s]"
-        .formatted(foreignKeys, virtualColumnTables, definitions, references);
+        .formatted(
+            getTables().foreignKeys,
+            getTables().virtualColumnTables,
+            getTables().definitions,
+            getTables().references);
   }
 }

@@ -93,6 +93,23 @@ final class CatalogCodec {
         inexactParents);
   }
 
+  static byte[] encodeChange(CatalogChange change) {
+    RowWriter writer = new RowWriter();
+    writer.writeBytes(encodeCatalog(change.entries()));
+    change.removedTables().forEach(table -> writeTableName(writer, table));
+    return writer.toByteArray();
+  }
+
+  static CatalogChange decodeChange(byte[] bytes) {
+    ValueReader reader = new ValueReader(bytes);
+    Catalog entries = decodeCatalog(reader.readBytes());
+    List<TableName> removedTables = new ArrayList<>();
+    while (reader.hasNext()) {
+      removedTables.add(readTableName(reader));
+    }
+    return new CatalogChange(entries, removedTables);
+  }
+
   private static void writeSection(RowWriter writer, int tag, RowWriter section) {
     writer.writeLong(tag);
     writer.writeBytes(section.toByteArray());

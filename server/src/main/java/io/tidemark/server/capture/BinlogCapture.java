@@ -313,8 +313,9 @@ public final class BinlogCapture extends ReplicationTask {
     }
     comparedCatalog = catalog;
     if (!catalog.equals(loggedCatalog)) {
+      Catalog previous = loggedCatalog;
       loggedCatalog = catalog;
-      proposeEntry(0, () -> writer.appendCatalog(catalog));
+      proposeEntry(0, () -> writer.appendCatalog(previous, catalog));
     }
   }
 

@@ -6,8 +6,10 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.CatalogChange;
 import io.tidemark.mysql.gtid.Gtid;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +24,13 @@ public final class EntryCodec {
   static final byte LAST_CHUNK = 6;
   static final byte COMMAND = 7;
   static final byte CORRECTION = 8;
+  static final byte CATALOG_CHANGE = 9;
 
   /** An entry has the lowest version that can hold its content. */
   private static final byte MIN_FORMAT_VERSION = 1;
 
-  private static final byte MAX_FORMAT_VERSION = 2;
+  private static final byte ATTRIBUTES_VERSION = 2;
+  private static final byte MAX_FORMAT_VERSION = 3;
   private static final int SEQUENCE_OFFSET = 2;
   private static final int HEADER_BYTES = SEQUENCE_OFFSET + Long.BYTES;
   private static final int TYPICAL_INFO_BYTES = 128;
@@ -45,6 +49,21 @@ public final class EntryCodec {
     ByteBuf output = startEntry(CATALOG, 0, catalog.hasTableDefinitions());
     FieldCodec.writeBytes(output, catalog.toByteArray());
     return finishEntry(output);
+  }
+
+  /**
+   * Encodes the consecutive entries that turn the log's catalog {@code previous} into {@code
+   * catalog}. They need {@code LOG_FORMAT_3}.
+   */
+  public static List<byte[]> encodeCatalogChanges(Catalog previous, Catalog catalog) {
+    List<byte[]> payloads = new ArrayList<>();
+    for (byte[] change :
+        CatalogChange.encodeChanges(previous, catalog, LogWriter.TARGET_ENTRY_BYTES)) {
+      ByteBuf output = startEntry(CATALOG_CHANGE, Integer.BYTES + change.length, true);
+      FieldCodec.writeBytes(output, change);
+      payloads.add(finishEntry(output));
+    }
+    return payloads;
   }
 
   /** Encodes complete transactions. */
@@ -160,8 +179,9 @@ public final class EntryCodec {
   }
 
   private static ByteBuf startEntry(byte type, int expectedBodyBytes, boolean needsVersion2) {
+    byte minVersion = needsVersion2 ? ATTRIBUTES_VERSION : MIN_FORMAT_VERSION;
     return Unpooled.buffer(HEADER_BYTES + expectedBodyBytes)
-        .writeByte(needsVersion2 ? MAX_FORMAT_VERSION : MIN_FORMAT_VERSION)
+        .writeByte(type == CATALOG_CHANGE ? MAX_FORMAT_VERSION : minVersion)
         .writeByte(type)
         .writeLong(0);
   }

@@ -10,6 +10,6 @@ import io.tidemark.mysql.gtid.GtidSet;
  * @param baseGtidSet the seed server's {@code gtid_executed} at position 0
  * @param hasBaseData whether the seed server held data at position 0, so that other nodes must
  *     clone
- * @param catalog the catalog at position 0
+ * @param catalog holds until the first capture logs one. Only earlier releases wrote any table
  */
 public record Genesis(long historyId, GtidSet baseGtidSet, boolean hasBaseData, Catalog catalog) {}

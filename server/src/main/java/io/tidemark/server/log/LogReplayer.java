@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.TransactionMetadata;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.CatalogChange;
 import io.tidemark.server.conversion.ConversionSummary;
 import io.tidemark.server.log.store.EntryId;
 import io.tidemark.server.log.store.StoredEntry;
@@ -96,6 +97,8 @@ final class LogReplayer {
         prefix = new PrefixSummary(0, genesis.baseGtidSet(), CommitTimes.EMPTY);
       }
       case EntryCodec.CATALOG -> catalog = Catalog.fromByteArray(FieldCodec.readBytes(body));
+      case EntryCodec.CATALOG_CHANGE ->
+          catalog = catalog.withChange(CatalogChange.fromByteArray(FieldCodec.readBytes(body)));
       case EntryCodec.TRANSACTIONS -> {
         while (body.isReadable()) {
           TransactionMetadata info = FieldCodec.readInfo(body);

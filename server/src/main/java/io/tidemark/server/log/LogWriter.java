@@ -41,8 +41,12 @@ public interface LogWriter {
   /** Appends the last chunk (possibly empty) of a large transaction, and yields its position. */
   CompletableFuture<Long> appendLastChunk(TransactionMetadata info, byte[] events);
 
-  /** Appends the catalog that holds for all later transactions. */
-  CompletableFuture<Void> appendCatalog(Catalog catalog);
+  /**
+   * Appends the catalog that holds for all later transactions.
+   *
+   * @param previous the catalog after all earlier appends, so that only the difference is logged
+   */
+  CompletableFuture<Void> appendCatalog(Catalog previous, Catalog catalog);
 
   /**
    * Appends the result of {@link LoggedTransaction#pollCorrection} for the earlier {@code gtid}.

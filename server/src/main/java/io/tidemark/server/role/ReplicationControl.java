@@ -1,6 +1,5 @@
 package io.tidemark.server.role;
 
-import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.log.LogWriter;
 import java.util.concurrent.CompletableFuture;
@@ -17,8 +16,6 @@ public interface ReplicationControl {
    * discarded. Call it while the log is current, and before {@link #startTracking}.
    */
   boolean hasDiscardedTransactions(GtidSet executed) throws DatabaseException;
-
-  Catalog readCatalog() throws DatabaseException;
 
   /** Returns a checksum of the time zone tables, or 0 if they are empty. */
   long readTimeZoneChecksum() throws DatabaseException;

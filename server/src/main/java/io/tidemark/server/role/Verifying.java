@@ -1,5 +1,6 @@
 package io.tidemark.server.role;
 
+import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.consensus.ConsensusState;
@@ -155,10 +156,7 @@ final class Verifying implements RoleState {
     boolean hasBaseData = state.origin() == DatabaseState.Origin.ADOPTED;
     Genesis genesis =
         new Genesis(
-            historyId,
-            context.replication().readExecutedGtids(),
-            hasBaseData,
-            context.replication().readCatalog());
+            historyId, context.replication().readExecutedGtids(), hasBaseData, Catalog.EMPTY);
     genesisAppend = context.consensus().openWriter(consensus.term()).appendGenesis(genesis);
   }
 

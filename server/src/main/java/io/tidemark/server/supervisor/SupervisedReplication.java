@@ -5,8 +5,6 @@ import static io.tidemark.server.supervisor.DatabaseFailures.run;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tidemark.mysql.catalog.Catalog;
-import io.tidemark.mysql.catalog.CatalogReader;
 import io.tidemark.mysql.compare.DefinitionQueries;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.ApplierMonitor;
@@ -127,15 +125,6 @@ final class SupervisedReplication implements ReplicationControl {
   public boolean hasDiscardedTransactions(GtidSet executed) throws DatabaseException {
     return call(
         "verifying the data's history", () -> historyFile.hasDiscardedTransactions(executed));
-  }
-
-  @Override
-  public Catalog readCatalog() throws DatabaseException {
-    try (Connection connection = endpoint.openConnection()) {
-      return CatalogReader.read(connection);
-    } catch (SQLException e) {
-      throw DatabaseFailures.translate("reading the catalog", e);
-    }
   }
 
   @Override

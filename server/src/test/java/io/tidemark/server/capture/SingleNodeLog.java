@@ -118,8 +118,11 @@ final class SingleNodeLog implements LogWriter, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> appendCatalog(Catalog catalog) {
-    return CompletableFuture.allOf(propose(EntryCodec.encodeCatalog(catalog), 0));
+  public CompletableFuture<Void> appendCatalog(Catalog previous, Catalog catalog) {
+    return CompletableFuture.allOf(
+        EntryCodec.encodeCatalogChanges(previous, catalog).stream()
+            .map(payload -> propose(payload, 0))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   @Override

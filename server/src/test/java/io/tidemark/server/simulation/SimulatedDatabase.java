@@ -3,7 +3,6 @@ package io.tidemark.server.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.tidemark.mysql.catalog.Catalog;
 import io.tidemark.mysql.control.MysqlVersion;
 import io.tidemark.mysql.control.WriterActivity;
 import io.tidemark.mysql.gtid.GtidSet;
@@ -181,12 +180,6 @@ final class SimulatedDatabase implements MysqlLifecycle, ReplicationControl, Wri
   @Override
   public boolean hasDiscardedTransactions(GtidSet executed) {
     return false;
-  }
-
-  @Override
-  public Catalog readCatalog() throws DatabaseException {
-    runStatement();
-    return Catalog.EMPTY;
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.consensus.recovery.VoteStore;
 import io.tidemark.server.consensus.transport.PeerTransport;
 import io.tidemark.server.log.ApplyResult;
@@ -138,7 +139,16 @@ final class RaftNode {
       JraftThreads.getWorkers().execute(() -> internals.stepDownLeader(term));
       return;
     }
-    writer = new TermWriter(term, proposal -> proposal.submitTo(node, term), this::getStoredIndex);
+    writer =
+        new TermWriter(
+            term,
+            proposal -> proposal.submitTo(node, term),
+            this::getStoredIndex,
+            () ->
+                context
+                    .capabilities()
+                    .getEnabledNames()
+                    .contains(NodeCapability.LOG_FORMAT_3.name()));
     context.tracker().recordLeaderCommit(context.log().getAppliedId());
     context.tracker().setLeader(term, context.config().nodeId());
   }

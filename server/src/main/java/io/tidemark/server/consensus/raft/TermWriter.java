@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class TermWriter implements LogWriter {
   private final long term;
   private final Consumer<Proposal> submitter;
   private final LongSupplier storedIndex;
+  private final BooleanSupplier hasLogFormat3;
 
   private final Queue<Proposal> delayed = new ArrayDeque<>();
 
@@ -41,16 +43,20 @@ final class TermWriter implements LogWriter {
   private long nextSequence;
   private @Nullable String failure;
 
-  TermWriter(long term, Consumer<Proposal> submitter, LongSupplier storedIndex) {
-
+  TermWriter(
+      long term,
+      Consumer<Proposal> submitter,
+      LongSupplier storedIndex,
+      BooleanSupplier hasLogFormat3) {
     this.term = term;
     this.submitter = submitter;
     this.storedIndex = storedIndex;
+    this.hasLogFormat3 = hasLogFormat3;
   }
 
   /** Returns the writer of a term that this node does not lead. */
   static TermWriter createClosed(long term) {
-    TermWriter writer = new TermWriter(term, proposal -> {}, () -> 0);
+    TermWriter writer = new TermWriter(term, proposal -> {}, () -> 0, () -> false);
     writer.close("this node does not lead term " + term);
     return writer;
   }
@@ -82,8 +88,13 @@ final class TermWriter implements LogWriter {
   }
 
   @Override
-  public CompletableFuture<Void> appendCatalog(Catalog catalog) {
-    return appendPayload(EntryCodec.encodeCatalog(catalog)).thenAccept(result -> {});
+  public CompletableFuture<Void> appendCatalog(Catalog previous, Catalog catalog) {
+    List<byte[]> payloads =
+        hasLogFormat3.getAsBoolean()
+            ? EntryCodec.encodeCatalogChanges(previous, catalog)
+            : List.of(EntryCodec.encodeCatalog(catalog));
+    return CompletableFuture.allOf(
+        payloads.stream().map(this::appendPayload).toArray(CompletableFuture<?>[]::new));
   }
 
   @Override

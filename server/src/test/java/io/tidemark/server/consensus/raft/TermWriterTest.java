@@ -2,10 +2,14 @@ package io.tidemark.server.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.mysql.catalog.TableReference;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.ApplyResult;
 import io.tidemark.server.log.LogWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +18,9 @@ class TermWriterTest {
 
   private final List<Proposal> submitted = new ArrayList<>();
   private long storedIndex;
-  private final TermWriter writer = new TermWriter(1, submitted::add, () -> storedIndex);
+  private boolean hasLogFormat3;
+  private final TermWriter writer =
+      new TermWriter(1, submitted::add, () -> storedIndex, () -> hasLogFormat3);
 
   @Test
   void delaysAppendsUntilLocalDiskHasStoredEarlierOnes() {
@@ -43,6 +49,25 @@ class TermWriterTest {
         .isCompletedExceptionally();
     assertThat(writer.appendChunk(false, new byte[1])).isCompletedExceptionally();
     assertThat(submitted).isEmpty();
+  }
+
+  @Test
+  void logsOnlyTheChangeOfACatalogOnceAllNodesSupportIt() {
+    List<TableReference> references = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      references.add(
+          new TableReference(new TableName("shop", "t" + index), new TableName("shop", "parent")));
+    }
+    Catalog previous = Catalog.EMPTY.withTableDefinitions(Map.of(), references.subList(1, 1000));
+    Catalog catalog = Catalog.EMPTY.withTableDefinitions(Map.of(), references);
+
+    assertThat(writer.appendCatalog(previous, catalog)).isNotDone();
+    hasLogFormat3 = true;
+    assertThat(writer.appendCatalog(previous, catalog)).isNotDone();
+
+    assertThat(submitted).hasSize(2);
+    assertThat(submitted.get(0).getSizeBytes()).isGreaterThan(catalog.toByteArray().length);
+    assertThat(submitted.get(1).getSizeBytes()).isLessThan(200);
   }
 
   private List<CompletableFuture<Void>> appendThreeChunks() {
