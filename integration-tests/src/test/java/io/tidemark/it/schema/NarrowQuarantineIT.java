@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NarrowQuarantineIT {
   private static final String CHILD_SQL =
       "CREATE TABLE %s (id INT PRIMARY KEY, parent INT, note VARCHAR(40), CHECK (id > 0),"
-          + " FOREIGN KEY (parent) REFERENCES %s (id) ON DELETE %s) SELECT id, %s parent FROM orders";
+          + " FOREIGN KEY (parent) REFERENCES %s (id) ON DELETE %s)";
 
   private static TestCluster cluster;
   private static RepairCluster copies;
@@ -54,9 +54,12 @@ class NarrowQuarantineIT {
         "USE shop",
         "CREATE TABLE orders (id INT PRIMARY KEY, doubled INT AS (id * 2), KEY (doubled))",
         "INSERT INTO orders (id) VALUES (1), (2), (3), (9)",
-        CHILD_SQL.formatted("items", "orders", "CASCADE", "id"),
-        CHILD_SQL.formatted("parcels", "items", "CASCADE", "id"),
-        CHILD_SQL.formatted("coupons", "orders", "RESTRICT", "9"));
+        CHILD_SQL.formatted("items", "orders", "CASCADE"),
+        CHILD_SQL.formatted("parcels", "items", "CASCADE"),
+        CHILD_SQL.formatted("coupons", "orders", "RESTRICT"),
+        "INSERT INTO items SELECT id, id, NULL FROM orders",
+        "INSERT INTO parcels SELECT id, id, NULL FROM orders",
+        "INSERT INTO coupons SELECT id, 9, NULL FROM orders");
     copies.waitUntilEqual();
     blocker = cluster.openPrimaryConnection(0);
   }

@@ -25,28 +25,19 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CatalogChangeTest {
-  private static final LogSettings SETTINGS =
-      new LogSettings(64 << 10, 1 << 30, Duration.ofHours(1), 20_000);
   private static final TableDefinition DEFINITION =
       new TableDefinition(true, List.of("id"), List.of(), List.of(), false, true, List.of());
 
   /** Each bit of a variant adds one kind of fact to its table. */
   private final SortedMap<TableName, Integer> variantsByTable = new TreeMap<>();
 
-  private Path directory;
+  @TempDir private Path directory;
+  private LogSettings settings;
   private TestLog log;
-
-  @BeforeEach
-  void openLog(@TempDir Path temporaryDirectory) throws IOException {
-    directory = temporaryDirectory;
-    log = new TestLog(directory, SETTINGS);
-    log.appendPayload(EntryCodec.encodeGenesis(GENESIS));
-  }
 
   @AfterEach
   void closeLog() throws IOException {
@@ -55,6 +46,7 @@ class CatalogChangeTest {
 
   @Test
   void eachTransactionHasItsCatalogAfterChangesWholeCatalogsAndRestarts() throws IOException {
+    createLog(64 << 10);
     SplittableRandom random = new SplittableRandom(1);
     List<Catalog> catalogs = new ArrayList<>();
     Catalog previous = GENESIS.catalog();
@@ -87,6 +79,7 @@ class CatalogChangeTest {
 
   @Test
   void catalogAboveTheEntryLimitIsSplitAndThenChangesAtAConstantSize() throws IOException {
+    createLog(8 << 20);
     String columnName = "c".repeat(2000);
     for (int index = 0; index < 5000; index++) {
       variantsByTable.put(createName(index), 1);
@@ -112,10 +105,16 @@ class CatalogChangeTest {
     return payloads;
   }
 
+  private void createLog(int segmentBytes) throws IOException {
+    settings = new LogSettings(segmentBytes, 1 << 30, Duration.ofHours(1), 20_000);
+    log = new TestLog(directory, settings);
+    log.appendPayload(EntryCodec.encodeGenesis(GENESIS));
+  }
+
   private void reopenLog() throws IOException {
     log.runMaintenance(0);
     log.close();
-    log = new TestLog(directory, SETTINGS);
+    log = new TestLog(directory, settings);
   }
 
   private Catalog createCatalog(String columnName) {
