@@ -156,7 +156,7 @@ public final class InexactCascadeDetector {
 
   private void recordUncheckedWrites(CapturedTransaction captured, Catalog catalog) {
     if (captured.getUncheckedTables().stream().anyMatch(catalog::isCascadeTarget)) {
-      uncheckedRows.addTransaction(captured, catalog, isChunked(captured));
+      uncheckedRows.addTransaction(captured, isChunked(captured));
     }
     for (TableName table : captured.getUncheckedTables()) {
       if (catalog.isCascadeTarget(table)) {

@@ -40,15 +40,13 @@ final class RecentUncheckedRows {
 
   private final TransactionDecoder decoder = new TransactionDecoder();
   private final Queue<Write> writes = new ArrayDeque<>();
-  private Catalog writeCatalog = Catalog.EMPTY;
   private long retainedBytes;
 
   /** The last commit time of a write that {@link #writes} lacks. */
   private long discardedSeconds;
 
   /** Adds a transaction. If {@code isChunked}, its events are incomplete. */
-  void addTransaction(CapturedTransaction captured, Catalog catalog, boolean isChunked) {
-    setCatalog(catalog);
+  void addTransaction(CapturedTransaction captured, boolean isChunked) {
     long commitSeconds =
         TimeUnit.MICROSECONDS.toSeconds(captured.getTransaction().info().commitTimeMicros());
     if (isChunked) {
@@ -58,16 +56,20 @@ final class RecentUncheckedRows {
     byte[] events = captured.getTransaction().bytes();
     writes.add(new Write(captured.getConnectionId(), commitSeconds, events));
     retainedBytes += events.length;
-    discardWritesAbove(MAX_RETAINED_BYTES);
+    while (retainedBytes > MAX_RETAINED_BYTES) {
+      Write write = writes.remove();
+      retainedBytes -= write.events.length;
+      discardedSeconds = Math.max(discardedSeconds, write.commitSeconds);
+    }
   }
 
   /**
    * Returns the parents of the rows that other connections can have written unchecked to {@code
-   * children} since the start of {@code cascade}, or null if they are unknown.
+   * children} since the start of {@code cascade}, or null if they are unknown. The current {@code
+   * catalog} suffices: a write before DDL of its table cannot overlap a cascade into that table.
    */
   @Nullable Set<RowLookup> findParents(
       Set<TableName> children, CapturedTransaction cascade, Catalog catalog) {
-    setCatalog(catalog);
     if (discardedSeconds >= cascade.getStartSeconds()) {
       return null;
     }
@@ -75,7 +77,7 @@ final class RecentUncheckedRows {
     for (Write write : writes) {
       if (write.connectionId != cascade.getConnectionId()
           && write.commitSeconds >= cascade.getStartSeconds()
-          && !addParents(write, children, parents)) {
+          && !addParents(write, children, catalog, parents)) {
         return null;
       }
     }
@@ -83,14 +85,14 @@ final class RecentUncheckedRows {
   }
 
   /** Returns false if a parent is unknown. */
-  private boolean addParents(Write write, Set<TableName> children, Set<RowLookup> parents) {
-    try (ChangeReader changes =
-        decoder.openChanges(BinlogEventReader.of(write.events), writeCatalog)) {
+  private boolean addParents(
+      Write write, Set<TableName> children, Catalog catalog, Set<RowLookup> parents) {
+    try (ChangeReader changes = decoder.openChanges(BinlogEventReader.of(write.events), catalog)) {
       for (Change change = changes.next(); change != null; change = changes.next()) {
         Row row = change.after();
         if (children.contains(change.table())
             && (change.operation() == Operation.CASCADE
-                || (row != null && !addRowParents(row, parents)))) {
+                || (row != null && !addRowParents(row, catalog, parents)))) {
           return false;
         }
       }
@@ -100,8 +102,8 @@ final class RecentUncheckedRows {
     }
   }
 
-  private boolean addRowParents(Row row, Set<RowLookup> parents) {
-    for (ForeignKey key : writeCatalog.getKeysOfChild(row.getSchema().getTable())) {
+  private boolean addRowParents(Row row, Catalog catalog, Set<RowLookup> parents) {
+    for (ForeignKey key : catalog.getKeysOfChild(row.getSchema().getTable())) {
       List<Object> values = new ArrayList<>();
       for (Column column : key.childColumns().getColumns()) {
         ColumnType type = column.type();
@@ -122,21 +124,5 @@ final class RecentUncheckedRows {
       }
     }
     return true;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Comparing the contents of catalogs is slow.
-  private void setCatalog(Catalog catalog) {
-    if (catalog != writeCatalog) {
-      discardWritesAbove(0);
-      writeCatalog = catalog;
-    }
-  }
-
-  private void discardWritesAbove(long maxBytes) {
-    while (retainedBytes > maxBytes) {
-      Write write = writes.remove();
-      retainedBytes -= write.events.length;
-      discardedSeconds = Math.max(discardedSeconds, write.commitSeconds);
-    }
   }
 }
