@@ -10,7 +10,8 @@ class StandbyPolicyTest {
   private static final int SECOND = 5;
 
   private final TickClock clock = new TickClock(5 * TICK_NS, 0);
-  private final StandbyPolicy policy = new StandbyPolicy(clock);
+  private int overtakenCount;
+  private final StandbyPolicy policy = new StandbyPolicy(clock, () -> overtakenCount++);
   private long systemTimeNs;
   private int eventsPerTick = 100;
 
@@ -29,14 +30,34 @@ class StandbyPolicyTest {
     assertThat(countTicksUntilActivation()).isEqualTo(2);
     assertThat(policy.isOvertaken(1 << ACTIVE)).isFalse();
 
-    runTicks(1, SECOND);
-    policy.recordLag();
+    policy.recordBatch(SECOND, 0);
+    assertThat(overtakenCount).isZero();
+    policy.recordBatch(SECOND, 10);
+    policy.recordBatch(SECOND, 10);
+    assertThat(overtakenCount).isOne();
     assertThat(policy.isOvertaken(1 << ACTIVE)).isTrue();
     assertThat(policy.isOvertaken(1 << SECOND)).isFalse();
     assertThat(policy.isOvertaken(1 << ACTIVE | 1 << SECOND)).isFalse();
 
     assertThat(runTicks(200, ACTIVE)).isEqualTo(StandbyPolicy.HOLD_NS / TICK_NS - 1);
     assertThat(policy.isOvertaken(1 << ACTIVE)).isFalse();
+  }
+
+  @Test
+  void lagOfOneShardKeepsOnlyItsOwnSecondStream() {
+    StandbyPolicy.ShardPolicy lagging = policy.createShardPolicy();
+    StandbyPolicy.ShardPolicy current = policy.createShardPolicy();
+    runTicks(200, ACTIVE);
+    assertThat(lagging.updateNeed(0, 0, /* isSilent= */ true)).isTrue();
+
+    for (long position = 100; position < 10_000; position += 100) {
+      runTicks(1, ACTIVE, SECOND);
+      assertThat(lagging.updateNeed(position / 4, position, false)).isTrue();
+      assertThat(current.updateNeed(position, 0, false)).isFalse();
+    }
+
+    runTicks((int) (StandbyPolicy.HOLD_NS / TICK_NS), ACTIVE, SECOND);
+    assertThat(lagging.updateNeed(20_000, 20_000, false)).isFalse();
   }
 
   @Test
