@@ -61,4 +61,24 @@ from a known cause, so narrow marks are unsafe on it. A restart widens them, but
 
 ## Results
 
-RESULTS
+Single runs of one shard on 4 cores of a busy machine, with MySQL 9.3.0 unless stated.
+
+| Case, in a database of 1.6 million rows | Before | After |
+| --- | --- | --- |
+| `OPTIMIZE` of 100 rows; an unchecked insert beside a two-level cascade | Six tables, 12 to 18 s | No quarantine |
+| A savepoint under `LOCK TABLES` of 100 rows | All connected tables | That table, lifted 0.7 s after the cause. Replicas answered all related reads |
+| SIGKILL to the primary 2 s after that | No writes until it returned | 0.4 s without writes |
+
+Five of the ordinary cases still quarantine, each one table for 0.3 to 0.6 s. In three the copies can differ: a caught duplicate key under `LOCK TABLES`, and two that number rows.
+In two they do not, but the log cannot show it: that savepoint, and a trigger with a temporary table after an earlier rollback. A sixth remained at first, because
+the capture discarded its unchecked rows at each catalog change. That was needless: a write before DDL of its table cannot overlap a cascade into it.
+
+The differential test used to lock all tables at once, so omitted rows marked a whole schema. It now mostly locks one.
+
+| MySQL | Statements | Quarantines on both replicas | Repairs | Violations; differences that only a comparison marked |
+| --- | --- | --- | --- | --- |
+| 9.3.0 | 31,701 | 300 | 30 | 0; 0 |
+| 8.4.2 | 16,600 | 196 | 14 | 0; 0. One schema left the run with the known defect of stored values in a keyless table |
+
+The run on 9.3.0 met the old counterexample once by chance: a surplus row of a marked child restricted an update of its unmarked parent. `STRICT` gave error 1451, and the tables were repaired.
+`NarrowQuarantineIT` has a case for each way to spread, which fails without its rule. Neither a database of 8 GiB nor a cluster of two releases was tried.
