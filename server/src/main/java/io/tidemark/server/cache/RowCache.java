@@ -82,6 +82,11 @@ public final class RowCache implements VisibilityObserver {
     return capacityBytes / CAPACITY_BYTES_PER_INDEXED_CHANGE;
   }
 
+  /** Returns whether no restart or quarantine lies between two {@link CacheFill#schemaEpoch}s. */
+  public static boolean hasSameClearEpoch(long firstSchemaEpoch, long secondSchemaEpoch) {
+    return firstSchemaEpoch >> POSITION_BITS == secondSchemaEpoch >> POSITION_BITS;
+  }
+
   /** Makes the thread of {@code executor} the owner. Until then, updates run in the caller. */
   public void setOwner(Executor executor) {
     owner = executor;

@@ -12,8 +12,8 @@ public interface RowLoader {
    * Reads one result per request, all from one committed state at or after {@code minPosition},
    * without blocking. The future fails with a {@code TidemarkException}.
    *
-   * @param schemaEpoch changes after each DDL up to {@code minPosition}; a table description may be
-   *     reused only within one epoch
+   * @param schemaEpoch changes after each DDL up to {@code minPosition}; see {@link
+   *     DescriptionCache}
    */
   CompletableFuture<List<RowSet>> loadRows(
       List<ReadRequest> requests, long minPosition, long schemaEpoch);

@@ -1,7 +1,5 @@
 package io.tidemark.server.read;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.zaxxer.hikari.HikariDataSource;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.mysql.control.MysqlEndpoint;
@@ -33,12 +31,8 @@ import java.util.concurrent.atomic.AtomicLong;
 final class SqlRowLoader implements RowLoader, AutoCloseable {
   private static final int ER_LOCK_WAIT_TIMEOUT = 1205;
   private static final int MAX_ATTEMPT_COUNT = 3;
-  private static final int MAX_DESCRIPTION_COUNT = 2_000;
 
-  private record DescriptionId(TableName table, long schemaEpoch) {}
-
-  private final Cache<DescriptionId, TableDescription> descriptions =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_DESCRIPTION_COUNT).build();
+  private final DescriptionCache<TableDescription> descriptions;
   private final QueryBound queryBound;
   private final ChangeIndex changes;
   private final AbsenceVerifier absences;
@@ -58,6 +52,7 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
     this.largeRows = largeRows;
     this.queryBound = queryBound;
     this.changes = changes;
+    descriptions = new DescriptionCache<>(changes, table -> table.getCachePolicy().isCacheable());
     this.absences = absences;
     maxResultBytes = settings.maxResultBytes();
     int threadCount = Math.max(settings.queryConcurrency(), settings.primaryQueryConcurrency());
@@ -98,25 +93,17 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
 
   private List<RowSet> queryWithRetries(
       List<ReadRequest> requests, long minPosition, long schemaEpoch) {
-    List<DescriptionId> ids =
-        requests.stream()
-            .map(request -> new DescriptionId(request.table(), schemaEpoch))
-            .distinct()
-            .toList();
+    List<TableName> names = requests.stream().map(ReadRequest::table).distinct().toList();
     for (int attempt = 1; ; attempt++) {
       try (var unused = RowSizeGuard.startQuery(largeRows);
           Connection connection = pool.getConnection()) {
-        return queryRows(connection, ids, requests, minPosition).stream()
+        return queryRows(connection, names, requests, minPosition, schemaEpoch).stream()
             .map(this::handOffLargeRows)
             .toList();
       } catch (SQLException e) {
-        descriptions.invalidateAll(ids);
+        descriptions.removeDescriptions(names);
         if (!(e instanceof SchemaChangedException) || attempt == MAX_ATTEMPT_COUNT) {
-          String message =
-              "the query on "
-                  + ids.stream().map(DescriptionId::table).toList()
-                  + " failed: "
-                  + e.getMessage();
+          String message = "the query on " + names + " failed: " + e.getMessage();
           throw RowSizeGuard.findRefusal(e)
               .orElseGet(() -> TidemarkException.of(classifyFailure(e), message, e));
         }
@@ -142,16 +129,20 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
   }
 
   private List<RowSet> queryRows(
-      Connection connection, List<DescriptionId> ids, List<ReadRequest> requests, long minPosition)
+      Connection connection,
+      List<TableName> names,
+      List<ReadRequest> requests,
+      long minPosition,
+      long schemaEpoch)
       throws SQLException {
     Map<TableName, TableDescription> tables = new LinkedHashMap<>();
-    for (DescriptionId id : ids) {
-      TableDescription description = descriptions.getIfPresent(id);
+    for (TableName table : names) {
+      TableDescription description = descriptions.findDescription(table, minPosition, schemaEpoch);
       if (description == null) {
-        description = describeTable(connection, id.table());
-        descriptions.put(id, description);
+        description = describeTable(connection, table);
+        descriptions.putDescription(table, description, minPosition, schemaEpoch);
       }
-      tables.put(id.table(), description);
+      tables.put(table, description);
     }
     SqlRead read = new SqlRead(connection, tables, maxResultBytes);
     try {
@@ -159,32 +150,32 @@ final class SqlRowLoader implements RowLoader, AutoCloseable {
     } catch (TidemarkException e) {
       // The error can be due to values that were converted with a stale description.
       if (e.getCode() == ErrorCode.REQUEST_TOO_LARGE
-          || !mayHaveDdl(ids, minPosition, queryBound.readUpperBound(connection))) {
+          || !mayHaveDdl(names, minPosition, queryBound.readUpperBound(connection))) {
         throw e;
       }
-      return queryUnderLock(connection, ids, requests);
+      return queryUnderLock(connection, names, requests);
     }
     long upperBound = queryBound.readUpperBound(connection);
     // Result metadata does not reveal every DDL, such as a change of the character set.
-    return mayHaveDdl(ids, minPosition, upperBound)
-        ? queryUnderLock(connection, ids, requests)
+    return mayHaveDdl(names, minPosition, upperBound)
+        ? queryUnderLock(connection, names, requests)
         : read.getResults(requests, upperBound);
   }
 
-  private boolean mayHaveDdl(List<DescriptionId> ids, long afterPosition, long lastPosition) {
-    return ids.stream().anyMatch(id -> changes.mayHaveDdl(id.table(), afterPosition, lastPosition));
+  private boolean mayHaveDdl(List<TableName> names, long afterPosition, long lastPosition) {
+    return names.stream().anyMatch(table -> changes.mayHaveDdl(table, afterPosition, lastPosition));
   }
 
   /** Describes the tables and reads their rows while no DDL can change them. */
   private List<RowSet> queryUnderLock(
-      Connection connection, List<DescriptionId> ids, List<ReadRequest> requests)
+      Connection connection, List<TableName> names, List<ReadRequest> requests)
       throws SQLException {
     Map<TableName, TableDescription> tables = new LinkedHashMap<>();
     SqlRead read = new SqlRead(connection, tables, maxResultBytes);
     try (ReadTransaction transaction = new ReadTransaction(connection)) {
-      transaction.lockDefinitions(ids.stream().map(DescriptionId::table).toList());
-      for (DescriptionId id : ids) {
-        tables.put(id.table(), transaction.describeTable(id.table()));
+      transaction.lockDefinitions(names);
+      for (TableName table : names) {
+        tables.put(table, transaction.describeTable(table));
       }
       read.selectRows(requests);
     }
