@@ -151,9 +151,11 @@ public final class QuarantinePolicy implements FeedPolicy {
         new CascadeSpread(
             quarantine, transaction.getCatalog(), analysis, transaction.getPosition());
     spread.markDescendants();
-    if (createMode(mode.omittedTables()).needsIdempotent(analysis)) {
-      spread.markSkippableTables();
+    FeedMode spreadMode = createMode(mode.omittedTables());
+    if (!spreadMode.needsIdempotent(analysis)) {
+      return spreadMode; // A later mode can have a concurrent mark, and so need IDEMPOTENT.
     }
+    spread.markSkippableTables();
     return createMode(mode.omittedTables());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.mysql.binlog.BinlogTransaction;
 import io.tidemark.mysql.binlog.TransactionAttributes;
+import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.log.EntryCodec;
 import io.tidemark.server.log.LogCursor;
@@ -12,6 +13,8 @@ import io.tidemark.server.log.LogSettings;
 import io.tidemark.server.log.LoggedTransaction;
 import io.tidemark.server.log.TestLog;
 import io.tidemark.server.log.TestTransactions;
+import io.tidemark.server.quarantine.QuarantineReason;
+import io.tidemark.server.quarantine.QuarantineSet;
 import io.tidemark.server.watermark.Watermarks;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +108,30 @@ class QuarantinePolicyTest {
     appliedTables.clear();
     applyLog((position, tables) -> false);
     assertThat(watermarks.quarantine().isEmpty()).isTrue();
+  }
+
+  @Test
+  void concurrentMarkDoesNotMakeACascadeIdempotentWithoutMarksOfItsTables() throws IOException {
+    QuarantineSet quarantine = watermarks.quarantine();
+    quarantine.markTables(Set.of(FIRST), QuarantineReason.INEXACT_DDL, 0);
+    // A comparison marks the written table while the policy tests whether it is quarantined.
+    Set<TableName> tables =
+        new HashSet<>(Set.of(new TableName("shop", "c"))) {
+          @Override
+          public Stream<TableName> stream() {
+            quarantine.markTables(this, QuarantineReason.COMPARISON, 0);
+            return super.stream();
+          }
+        };
+    Set<TableName> none = Set.of();
+    var analysis =
+        new TransactionAnalysis(
+            tables, none, Set.of(FIRST, SECOND), none, none, Map.of(), Map.of(), false, false, false);
+
+    FeedMode mode =
+        policy.followCascades(log.getLog().openCursor(0).poll(), analysis, FeedMode.STRICT);
+
+    assertThat(mode.needsIdempotent(analysis)).isEqualTo(quarantine.findMark(SECOND) != null);
   }
 
   /** Models a feed that runs as far ahead of its applier as it may. Returns the failure count. */
