@@ -81,4 +81,8 @@ The differential test used to lock all tables at once, so omitted rows marked a 
 | 8.4.2 | 16,600 | 196 | 14 | 0; 0. One schema left the run with the known defect of stored values in a keyless table |
 
 The run on 9.3.0 met the old counterexample once by chance: a surplus row of a marked child restricted an update of its unmarked parent. `STRICT` gave error 1451, and the tables were repaired.
-`NarrowQuarantineIT` has a case for each way to spread, which fails without its rule. Neither a database of 8 GiB nor a cluster of two releases was tried.
+`NarrowQuarantineIT` has a case for each way to spread, which fails without its rule. A database of 8 GiB was not tried.
+
+In a cluster mixed with e2265c8d, causes and cascades ended with equal copies under a primary of either release, and after a rebuild on the old one.
+So did 12 rounds of cascades and renames through differing rows during their repair. A review found one race: the feed read the marks twice for a cascade, so a comparison's
+mark in between made it `IDEMPOTENT` without marks of its tables. It now uses one reading.
