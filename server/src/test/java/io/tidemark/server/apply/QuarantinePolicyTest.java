@@ -126,7 +126,16 @@ class QuarantinePolicyTest {
     Set<TableName> none = Set.of();
     var analysis =
         new TransactionAnalysis(
-            tables, none, Set.of(FIRST, SECOND), none, none, Map.of(), Map.of(), false, false, false);
+            tables,
+            none,
+            Set.of(FIRST, SECOND),
+            none,
+            none,
+            Map.of(),
+            Map.of(),
+            false,
+            false,
+            false);
 
     FeedMode mode =
         policy.followCascades(log.getLog().openCursor(0).poll(), analysis, FeedMode.STRICT);
