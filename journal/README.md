@@ -25,8 +25,11 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Compact frames](decisions/compact-frames.md)
 - [The cost of a read-back on gateways and consumers](decisions/hot-path.md)
 - [Row filters and column selection](decisions/selections.md)
+- [Column lists on API keys](decisions/column-lists.md)
+- [Current tokens](decisions/current-tokens.md)
 - [Choosing a replica, and hedged reads](decisions/client-routing.md)
 - [Gateway pools](decisions/gateway-pools.md)
+- [The fan-out on starved machines](decisions/starved-fan-out.md)
 - [Routing by measured delay](decisions/routing-by-delay.md)
 - [Commit stalls](decisions/commit-stalls.md)
 - [Comparing and repairing copies](decisions/compare-and-repair.md)
@@ -281,3 +284,4 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [A write without BEGIN causes a failover](bugs/write-without-begin.md)
 - [The cascade of an XA transaction matched a surviving child](bugs/xa-cascade-matches-surviving-child.md)
 - [An XA transaction gave other events after a failover](bugs/xa-events-after-failover.md)
+- [Moves](decisions/moves.md)

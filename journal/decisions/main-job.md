@@ -160,10 +160,34 @@ A starved primary passes that limit, and its backlog grows until the handover, w
 Flow control delayed commits for 1.1 s per second, summed over the surviving nodes. Read-backs added little to the commits' delay, and no primary answered one.
 
 **Direct is far worse than in the first table,** at 54 / 12,124. It ran on 4 cores instead of 6, three and a half minutes after the zone's restart, beside the gateways' subscriptions. The slowest shards' replicas had 0.3 to 0.7 idle cores.
-Events were up to 21 s late where commits were at most 6 s late, and primaries answered 8.1 million reads. Whether the admission of consumers that are behind prolonged this is not known.
+Events were up to 21 s late where commits were at most 6 s late, and `bench` [miscounted](starved-fan-out.md) 8.1 million reads as the primaries'. Whether the admission of consumers that are behind prolonged this is not known.
 
 **What stands in the way, in order:**
 1. A shard's commits do not survive a starved machine. Fewer thread hand-offs in the commit path, a handover within about a second of a growing commit queue, and a warm successor would each help. None is measured.
 2. The applier and flow control on a starved replica that is the only one left.
 3. Consumer machines with up to two thirds of their cores withheld, which raise the healthy shards' p99 from about 50 at the commit to 141.
 4. 527 bytes per read-back through gateways, of which the standby's duplicates are an unknown part.
+
+## One shard set with faster handovers
+
+**Question.** Do the earlier handover, the applier's queue and the new flow control shorten the tail and the lost zone on separate machines? Is the direct path's collapse gone with the admission limit's fix?
+
+The layout of the previous set, with 4 cores for writers. One run each, in this order, of two builds that had the first, eager version of the [handover rule](slow-primary.md#handing-over-when-commits-suffer).
+
+| Run | Commit | Event | Read-back | The median second's p99 | Handovers |
+| --- | --- | --- | --- | --- | --- |
+| Gateways, 60 s | 7.4 / 36 | 14 / 53 | 17 / 72 | 64 | 1 |
+| Direct, 20 s | 9.3 / 34 | 15 / 67 | 19 / 105 | 99 | 0 |
+| The floor | 3.5 / 37 | 5.3 / 38 | 7 / 42 | | |
+| Gateways, with at most three Raft batches in flight, 45 s | 6.6 / 62 | 13 / 67 | 16 / 77 | 68 | Two pauses of 0.5 s |
+| `mixed` through gateways | 15 / 60,000 | 54,000 / 110,000 | 57,000 / 111,000 | | |
+
+- **Through gateways the p99 was 1.7 times the floor's,** which was measured two minutes later. A replica's MySQL used 0.3 cores instead of 0.6.
+- **The only seconds above 210 ms were a handover's.** It followed commits of 16 ms, which build no backlog, and cost 600 ms. The rule now waits the longer, the smaller the harm is.
+- **With a zone lost, one shard built a backlog of 24 s.** Its starved node won the election, and the rule refused a handover without a third node. I first blamed the applier and flow control, having taken the starved node for the replica.
+- **`mixed` collapsed in the gateways.** Each took in 72 MB/s of 16 shards and ran out of cores: 1.3 for its upstreams, 0.7 for consumers and 0.75 for the collector. Consumers received almost nothing, 1.5 million reads failed, and no answer was wrong.
+- The direct run had only a quarter of the full size's consumers per replica, so it does not show that the collapse is gone.
+
+## Full size with faster handovers
+
+**Question.** Does the tail of 48 shards, which has three times as many starved machines, come within twice the floor too? Does a lost zone recover when two nodes can hand over, and do the replicas carry 300 consumers again?

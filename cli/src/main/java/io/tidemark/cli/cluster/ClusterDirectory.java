@@ -201,21 +201,26 @@ public record ClusterDirectory(Path path) {
   public <E extends Exception> void changeShard(
       int shard, UnaryOperator<ShardSpec> change, DirectoryLock.Action<E> step)
       throws IOException, E {
+    changeConfig(config -> config.withShard(change.apply(config.shards().get(shard))), step);
+  }
+
+  private <E extends Exception> void changeConfig(
+      UnaryOperator<ClusterConfig> change, DirectoryLock.Action<E> step) throws IOException, E {
     changeFiles(
         () -> {
           ClusterConfig config = loadConfig();
-          ShardSpec previous = config.shards().get(shard);
-          ShardSpec next = change.apply(previous);
-          config.withShard(next).checkValid(getConfigFile());
+          ClusterConfig next = change.apply(config);
+          next.checkValid(getConfigFile());
           List<NodeSpec> newNodes =
-              next.listAllNodes().stream()
+              next.getMachines().stream()
                   .filter(
                       node ->
-                          previous.listAllNodes().stream()
+                          config.getMachines().stream()
                               .noneMatch(
                                   other ->
-                                      other.id().equals(node.id())
-                                          && other.generation() == node.generation()))
+                                      other.getMachineId().equals(node.getMachineId())
+                                          && other.getCertificateGeneration()
+                                              == node.getCertificateGeneration()))
                   .toList();
           boolean canIssue = CertificateAuthority.isTrusted(config.credentialsDirectory());
           for (NodeSpec node : canIssue ? List.<NodeSpec>of() : newNodes) {
@@ -225,8 +230,13 @@ public record ClusterDirectory(Path path) {
           if (canIssue) {
             issueCertificates(CertificateAuthority.load(config.credentialsDirectory()), newNodes);
           }
-          saveConfig(config.withShard(next));
+          saveConfig(next);
         });
+  }
+
+  /** Replaces the spares by the result of {@code change}, and issues the new ones' certificates. */
+  void changeSpares(UnaryOperator<List<NodeSpec>> change) throws IOException {
+    changeConfig(config -> config.withSpares(change.apply(config.spares())), () -> {});
   }
 
   private static void checkOwnCertificate(ClusterConfig config, NodeSpec node) throws IOException {
@@ -294,8 +304,8 @@ public record ClusterDirectory(Path path) {
   private void writeClientConfigAndBundles() throws IOException {
     ClusterConfig config = loadConfig();
     if (hasBundles()) {
-      for (NodeSpec node : config.getNodes()) {
-        writeBundle(config, node.id());
+      for (NodeSpec node : config.getMachines()) {
+        writeBundle(config, node.getMachineId());
       }
     }
     // This is last, so that it tells whether the bundles are current.

@@ -2,6 +2,7 @@ package io.tidemark.cli.nodes;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.cluster.Spares;
 import io.tidemark.cli.cluster.TopologyChanges;
 import io.tidemark.cli.support.BaseCommand;
 import io.tidemark.cli.support.ClientConfigOption;
@@ -23,13 +24,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "remove",
     description = {
-      "Remove an observer. Its data is kept.",
+      "Remove an observer or a spare. Its data is kept.",
       "The client.json must be the one beside cluster.yaml."
     })
 final class NodesRemoveCommand extends BaseCommand {
   @Mixin private ClientConfigOption clientConfig;
 
-  @Parameters(paramLabel = "NODE", description = "The observer's id.")
+  @Parameters(paramLabel = "NODE", description = "The id of the observer or spare.")
   private String nodeId;
 
   @Override
@@ -37,17 +38,26 @@ final class NodesRemoveCommand extends BaseCommand {
     ClusterDirectory directory = ClusterDirectory.fromClientConfigFile(clientConfig.getFile());
     ClusterConfig config = directory.loadConfig();
     TopologyChanges changes = new TopologyChanges(clientConfig.loadSeeds());
+    Topology topology = changes.getTopology();
+    if (config.spares().stream().anyMatch(spare -> spare.id().equals(nodeId))
+        && topology.shards().stream()
+            .flatMap(shard -> shard.toShardSpec().listAllNodes().stream())
+            .noneMatch(node -> node.getMachineId().equals(nodeId))) {
+      new Spares(directory).removeSpare(nodeId);
+      printResult("Removed spare " + nodeId + ".");
+      return;
+    }
     // After an interrupted command, only one of the two lists it.
     ShardSpec shard =
         Stream.concat(
                 config.shards().stream(),
-                changes.getTopology().shards().stream().map(Topology.Shard::toShardSpec))
+                topology.shards().stream().map(Topology.Shard::toShardSpec))
             .filter(spec -> spec.listAllNodes().stream().anyMatch(node -> node.id().equals(nodeId)))
             .findFirst()
             .orElseThrow(() -> new CommandException("the cluster has no node '" + nodeId + "'"));
     if (shard.isVoter(nodeId)) {
       throw new CommandException(
-          "node %s is a voter, and a shard needs all three; give it another machine with replace-node"
+          "node %s is a voter, and a shard needs all three; give it another machine with 'nodes move'"
               .formatted(nodeId));
     }
     directory.runReplacement(
@@ -63,6 +73,11 @@ final class NodesRemoveCommand extends BaseCommand {
     changes.changeTopology(
         current -> {
           Topology.Shard known = current.shards().get(shard);
+          if (known.nodes().stream().anyMatch(voter -> nodeId.equals(voter.machine()))) {
+            throw new CommandException(
+                "a move has made %s a voter; repeat 'nodes move' to update this directory"
+                    .formatted(nodeId));
+          }
           return current.withShard(
               known.withObservers(
                   known.observers().stream().filter(node -> !node.id().equals(nodeId)).toList()));

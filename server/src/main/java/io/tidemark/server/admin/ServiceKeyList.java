@@ -109,7 +109,7 @@ public record ServiceKeyList(
   /** Returns this list without what commit e2265c8d would drop, or fail to read. */
   ServiceKeyList toLogFormat2() {
     return new ServiceKeyList(
-        keys,
+        keys.stream().filter(key -> key.columnLists().isEmpty()).toList(),
         revokedHashes,
         accounts.stream()
             .filter(

@@ -7,6 +7,7 @@ import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.server.topology.GatewayHeartbeat;
 import io.tidemark.server.topology.GossipMessage;
+import io.tidemark.server.topology.MoveRequest;
 import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyNode;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 public record TopologyClient(AdminClient client) {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration GOSSIP_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MOVE_TIMEOUT = Duration.ofSeconds(6);
   private static final int FIRST_SEED_COUNT = 3;
 
   /** One node can be a replaced machine, or be cut off from the others. */
@@ -100,6 +102,13 @@ public record TopologyClient(AdminClient client) {
   /** Asks {@code peerId} to give a voter id of its shard to {@code replacement}. Idempotent. */
   public void replaceVoter(String peerId, TopologyNode replacement) throws IOException {
     client.sendAdminRequest(peerId, TopologyRoutes.VOTERS_PATH, replacement);
+  }
+
+  /** Returns the voter that {@code primaryId} has committed for {@code move}. Idempotent. */
+  public TopologyNode moveVoter(String primaryId, MoveRequest move) throws IOException {
+    JsonNode response =
+        client.sendAdminRequest(primaryId, TopologyRoutes.MOVE_PATH, move, MOVE_TIMEOUT);
+    return Json.MAPPER.treeToValue(response, TopologyNode.class);
   }
 
   CompletableFuture<GossipMessage> sendGossip(String httpUrl, GossipMessage request) {

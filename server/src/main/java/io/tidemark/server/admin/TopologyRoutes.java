@@ -15,6 +15,8 @@ import io.tidemark.server.http.HttpRouter.Access;
 import io.tidemark.server.security.ApiKeys;
 import io.tidemark.server.topology.GatewayHeartbeat;
 import io.tidemark.server.topology.GossipMessage;
+import io.tidemark.server.topology.MoveGuard;
+import io.tidemark.server.topology.MoveRequest;
 import io.tidemark.server.topology.Topology;
 import io.tidemark.server.topology.TopologyAgent;
 import io.tidemark.server.topology.TopologyCache;
@@ -32,6 +34,19 @@ record TopologyRoutes(TopologyCache cache, TopologyAgent agent) {
   static final String GOSSIP_PATH = CHANGE_PATH + "/gossip";
   static final String GATEWAYS_PATH = "/v1/admin/gateways";
   static final String VOTERS_PATH = "/v1/admin/voters";
+
+  static final String MOVE_PATH = VOTERS_PATH + "/move";
+
+  static void addMoveRoute(HttpRouter router, TopologyAgent agent, MoveGuard guard) {
+    router.addRoute(
+        HttpMethod.POST,
+        MOVE_PATH,
+        Access.ADMIN_KEY,
+        request ->
+            agent
+                .moveVoter(parseBody(request, MoveRequest.class), guard)
+                .thenApply(ApiResponse::ofJson));
+  }
 
   void addTo(HttpRouter router) {
     router.addRoute(HttpMethod.GET, TOPOLOGY_PATH, Access.API_KEY, this::getTopology);

@@ -16,10 +16,13 @@ import io.tidemark.server.archive.service.ArchiveService;
 import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
 import io.tidemark.server.binary.ServedShard;
+import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.ShardSpec;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.ConsensusConfig;
+import io.tidemark.server.consensus.CurrentTokens;
 import io.tidemark.server.consensus.raft.RaftConsensus;
 import io.tidemark.server.delivery.EventPipeline;
 import io.tidemark.server.fetch.LogFetchRoutes;
@@ -75,6 +78,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,6 +95,7 @@ public final class Node implements AutoCloseable {
   private final NodeTls tls;
   private final AdminServices admin;
   private final ShardMonitor monitor;
+  private final ObserverRegistry observers;
   private final Watermarks watermarks = new Watermarks();
   private final GroupStore groupStore = new GroupStore();
   private final QuarantineEndStore quarantineEnds = new QuarantineEndStore();
@@ -106,6 +111,7 @@ public final class Node implements AutoCloseable {
     tls = NodeTls.load(CertificateFiles.of(config));
     admin = addComponent(new AdminServices(config, tls, registry));
     monitor = addComponent(new ShardMonitor(config.self(), admin::getClientConfig, registry));
+    observers = new ObserverRegistry(admin::getNodeConfig, admin::getClientConfig);
   }
 
   /** Returns once the listeners are bound. The node then finds its role in the background. */
@@ -120,6 +126,20 @@ public final class Node implements AutoCloseable {
     return node;
   }
 
+  /** Returns the cluster if it has made this observer's machine a voter, and otherwise null. */
+  @Nullable ClusterConfig findVoterAssignment() {
+    NodeConfig current = admin.getNodeConfig();
+    ShardSpec shard = current.getShardSpec();
+    boolean isAssigned =
+        !config.isVoter()
+            && shard.nodes().stream()
+                .anyMatch(
+                    voter ->
+                        config.self().id().equals(voter.machine())
+                            && voter.getBinaryAddress().equals(config.self().getBinaryAddress()));
+    return isAssigned ? current.cluster().withShard(shard.withVoters(shard.nodes())) : null;
+  }
+
   private void startComponents() throws IOException {
     lockDataDirectory();
     tls.writeCopies(CertificateFiles.forMysql(config));
@@ -127,9 +147,7 @@ public final class Node implements AutoCloseable {
     Map<String, ReplicatedState> states = new HashMap<>(admin.getReplicatedStates());
     states.put(GroupStore.STATE_NAME, groupStore);
     states.put(QuarantineEnd.STATE_NAME, quarantineEnds);
-    var observers = new ObserverRegistry(admin::getNodeConfig, admin::getClientConfig);
-    Membership membership =
-        config.isVoter() ? startVoter(states, observers) : startObserver(states);
+    Membership membership = config.isVoter() ? startVoter(states) : startObserver(states);
     Consensus consensus = membership.consensus();
     SupervisedMysql mysql =
         new SupervisedMysql(
@@ -193,8 +211,7 @@ public final class Node implements AutoCloseable {
     monitor.start(consensus, watermarks);
   }
 
-  private Membership startVoter(Map<String, ReplicatedState> states, ObserverRegistry observers)
-      throws IOException {
+  private Membership startVoter(Map<String, ReplicatedState> states) throws IOException {
     var consensusConfig = ConsensusConfig.of(config, settings.consensus(), admin::getRaftAddress);
     if (settings.archive().isEnabled()) {
       watermarks.setArchivedIndex(0);
@@ -274,6 +291,7 @@ public final class Node implements AutoCloseable {
                     events,
                     groups::handleRequest,
                     control.flow()::checkJobThrottle,
+                    new CurrentTokens(consensus, self.shard()),
                     self.getMysqlAddress().toString())),
             /* gainsShards= */ false,
             memory,
@@ -299,7 +317,7 @@ public final class Node implements AutoCloseable {
     HttpServer httpServer = addComponent(new HttpServer(backend, settings.http()));
     httpServer.addOperatorRoutes(control);
     GroupEndpoints.addRoutes(httpServer);
-    admin.start(consensus, control, mysql, httpServer.getRouter());
+    admin.start(consensus, observers, control, mysql, httpServer.getRouter());
     addComponent(new ConfigService(admin, config, settings)).start(httpServer.getRouter());
     repairs.start(control, httpServer.getRouter());
     monitor.addTo(httpServer.getRouter());

@@ -36,11 +36,12 @@ class ServiceKeySynchronizerTest {
 
   @Test
   @SuppressWarnings("try") // The synchronizer works on its own threads.
-  void copiesQuotasAndAdminAccountsOnlyOnceTheShardIsUpgraded() throws Exception {
+  void copiesQuotasColumnListsAndAdminAccountsOnlyOnceTheShardIsUpgraded() throws Exception {
     var key = new ApiKeyRecord("search", ApiKeys.hashKey("secret"), List.of("*"));
+    var listKey = ApiKeyRecord.create("dispatch", "other", List.of("shop.orders(id)"));
     var remote =
         new ServiceKeyList(
-            List.of(key),
+            List.of(listKey, key),
             Set.of(),
             List.of(ServiceAccount.create("dba", AccountRole.ADMIN, "a-long-enough-password")),
             List.of(new KeyQuota(key.sha256(), 1, 100, 0)));
