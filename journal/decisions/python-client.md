@@ -41,7 +41,7 @@ The package does not make the consumer measurably faster or slower.
 
 ## Throughput
 
-`experiments/python-throughput/measure.py` replays 300,000 inserts of 280 bytes on Python 3.11. Three alternating runs, on a busy machine:
+`experiments/python-throughput/measure_throughput.py` replays 300,000 inserts of 280 bytes on Python 3.11. Three alternating runs, on a busy machine:
 
 | Client | Events/s | With read-backs | CPU per event with read-backs, µs |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 """Prints how many events a second the Python client reads from the log, and reads back.
 
-Usage: PYTHONPATH=client-python measure.py CLIENT_CONFIG DB.TABLE EVENT_COUNT
+Usage: PYTHONPATH=client-python measure_throughput.py CLIENT_CONFIG DB.TABLE EVENT_COUNT
 """
 
 import sys
