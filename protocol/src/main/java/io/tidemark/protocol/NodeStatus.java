@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param comparison the state of the shard's comparisons, on its primary only
  * @param zone the zone of its machine, if the cluster has zones
  * @param isVoter false for an observer
+ * @param binlogAddress where replicas and change capture tools read the committed log
  */
 public record NodeStatus(
     String id,
@@ -38,7 +39,8 @@ public record NodeStatus(
     @Nullable Long quarantineReleaseCount,
     @Nullable ComparisonStatus comparison,
     @Nullable String zone,
-    Boolean isVoter) {
+    Boolean isVoter,
+    @Nullable String binlogAddress) {
   /** Fills in the fields that a node of an earlier release omits. */
   public NodeStatus {
     quarantinedTables = quarantinedTables == null ? List.of() : List.copyOf(quarantinedTables);
@@ -74,6 +76,7 @@ public record NodeStatus(
                 comparison.comparedAt(),
                 comparison.undecidedTables().stream().filter(isAllowed).toList()),
         zone,
-        isVoter);
+        isVoter,
+        binlogAddress);
   }
 }

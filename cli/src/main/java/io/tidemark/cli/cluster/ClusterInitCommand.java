@@ -137,7 +137,8 @@ final class ClusterInitCommand extends BaseCommand {
   }
 
   private List<NodeSpec> createNodes(List<Machine> hosts) {
-    Ports ports = new Ports(mysqlPort, httpPort, httpPort + 1, httpPort + 2, httpPort + 3);
+    Ports ports =
+        new Ports(mysqlPort, httpPort, httpPort + 1, httpPort + 2, httpPort + 3, httpPort + 4);
     checkUsage(
         Collections.frequency(ports.toList(), mysqlPort) == 1,
         "--mysql-port and --http-port both assign port " + mysqlPort);

@@ -313,7 +313,8 @@ public final class LocalCluster implements AutoCloseable {
         null,
         null,
         status.zone(),
-        status.isVoter());
+        status.isVoter(),
+        config.getNode(status.id()).getBinlogAddress().toString());
   }
 
   /** Returns the process of the node's MySQL server. A primary also has watchdog processes. */

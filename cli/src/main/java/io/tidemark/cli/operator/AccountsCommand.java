@@ -43,7 +43,8 @@ public final class AccountsCommand {
         required = true,
         paramLabel = "ROLE",
         description =
-            "reader; writer, which can also change rows; or admin, which can see and kill sessions.")
+            "reader; writer, which can also change rows; admin, which can see and kill sessions;"
+                + " or replication, for a binlog address.")
     private String role;
 
     @Option(

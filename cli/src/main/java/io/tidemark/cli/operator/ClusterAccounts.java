@@ -62,8 +62,8 @@ final class ClusterAccounts {
                 "a MySQL user named '" + account.name() + "' exists on shard " + primary.shard());
           }
         });
-    if (account.role() == AccountRole.ADMIN) {
-      checkAdminSupport();
+    if (account.role().needsLogFormat3()) {
+      checkRoleSupport(account.role());
     }
     shards.forEachPrimary(primary -> submitAccount(primary.id(), account, credentials));
     shards.forEachPrimary(
@@ -106,17 +106,21 @@ final class ClusterAccounts {
   }
 
   /** A shard of an earlier release could no longer copy any key or account from the others. */
-  private void checkAdminSupport() throws InterruptedException {
+  private void checkRoleSupport(AccountRole role) throws InterruptedException {
     shards.forEachPrimary(
         primary -> {
           if (!accountClient.supportsAdminRole(primary.id())) {
             throw new CommandException(
-                "upgrade all nodes of shard " + primary.shard() + " to use the role admin");
+                "upgrade all nodes of shard " + primary.shard() + " to use the role " + role);
           }
         });
     if (!shards.listFailedShards().isEmpty()) {
       throw new CommandException(
-          "the role admin needs all shards, but " + shards.listFailedShards() + " did not respond");
+          "the role "
+              + role
+              + " needs all shards, but "
+              + shards.listFailedShards()
+              + " did not respond");
     }
   }
 

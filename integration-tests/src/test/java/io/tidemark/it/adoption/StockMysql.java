@@ -21,7 +21,9 @@ public final class StockMysql implements AutoCloseable {
   private final MysqlEndpoint endpoint;
   private final MysqlProcess process;
 
-  StockMysql(Path dataDirectory, String user, String password, Map<String, String> extraOptions)
+  /** Starts a server on existing data, which has an account {@code user}. */
+  public StockMysql(
+      Path dataDirectory, String user, String password, Map<String, String> extraOptions)
       throws IOException, InterruptedException {
     endpoint = new MysqlEndpoint("127.0.0.1", TestPorts.reservePort(), user, password, true);
     Map<String, String> options = new HashMap<>(extraOptions);

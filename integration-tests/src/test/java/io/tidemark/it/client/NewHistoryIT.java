@@ -97,6 +97,7 @@ class NewHistoryIT {
     cluster.waitUntil(
         "s0-c has the order", () -> cluster.getStatus("s0-c").durablePosition() == kept.position());
     cluster.stopNode("s0-c");
+    insertOrder(0); // The fork's marker takes this position.
     long lostId = insertOrder(0);
     Token lost = cluster.getCommitToken(client, 0);
     assertThat(gatewayClient.readRow(lost, TABLE, Key.of(lostId))).isNotNull();

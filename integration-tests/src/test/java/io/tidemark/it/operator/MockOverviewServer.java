@@ -81,7 +81,8 @@ final class MockOverviewServer implements AutoCloseable {
                 ? new ComparisonStatus("2027-01-02T03:04:05Z", List.of())
                 : null,
             null,
-            /* isVoter= */ true);
+            /* isVoter= */ true,
+            null);
     var metrics =
         Map.of(
             "uptime_ms",

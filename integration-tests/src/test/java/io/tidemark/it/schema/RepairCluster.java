@@ -35,9 +35,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A cluster of one shard whose copies a test can damage and repair. Thread-safe. */
-record RepairCluster(TestCluster cluster) {
+public record RepairCluster(TestCluster cluster) {
   /** Runs {@code statements} on one node without logging them. */
-  void damageCopy(String nodeId, String... statements) throws Exception {
+  public void damageCopy(String nodeId, String... statements) throws Exception {
     waitUntilApplied(nodeId);
     damageCopy(cluster.getStatus(nodeId), statements);
   }
@@ -87,7 +87,7 @@ record RepairCluster(TestCluster cluster) {
   }
 
   /** Runs a command in this JVM, which saves the start of another. */
-  CommandResult runCommand(String... arguments) {
+  public CommandResult runCommand(String... arguments) {
     String[] allArguments = Arrays.copyOf(arguments, arguments.length + 1);
     allArguments[arguments.length] = "--client-config=" + cluster.getClientConfigFile();
     StringWriter stdout = new StringWriter();
@@ -106,7 +106,7 @@ record RepairCluster(TestCluster cluster) {
   }
 
   /** Waits until no copy has a mark, and asserts that {@code check} then finds the copies equal. */
-  void waitUntilEqual() throws IOException, InterruptedException {
+  public void waitUntilEqual() throws IOException, InterruptedException {
     cluster.waitUntil(
         "all nodes serve without a quarantine",
         () -> {

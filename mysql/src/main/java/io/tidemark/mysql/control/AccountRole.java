@@ -12,7 +12,13 @@ public enum AccountRole {
       "SHOW VIEW, INSERT, UPDATE, DELETE, EXECUTE, CREATE TEMPORARY TABLES",
       "REPLICATION CLIENT, XA_RECOVER_ADMIN"),
   /** A reader that also sees all sessions, and can call the {@link AdminProcedures}. */
-  ADMIN("SHOW VIEW", "REPLICATION CLIENT, PROCESS");
+  ADMIN("SHOW VIEW", "REPLICATION CLIENT, PROCESS"),
+
+  /**
+   * Can log in only through a binlog address. It lacks REPLICATION SLAVE, whose holder can
+   * acknowledge commits, and REPLICATION CLIENT, which would show the local server's binlog.
+   */
+  REPLICATION("SHOW VIEW", "SHOW DATABASES");
 
   private final String schemaPrivileges;
   private final String globalPrivileges;
@@ -30,6 +36,16 @@ public enum AccountRole {
       }
     }
     throw new IllegalArgumentException("role must be one of " + Arrays.toString(values()));
+  }
+
+  /** Returns whether the log can store this role only in format 3. */
+  public boolean needsLogFormat3() {
+    return this == ADMIN || this == REPLICATION;
+  }
+
+  /** Returns the host part of the login. */
+  String getLoginHost() {
+    return this == REPLICATION ? MysqlAccounts.BINLOG_HOST : "%";
   }
 
   /** Returns the privileges on user schemas other than SELECT, which every role has. */

@@ -18,6 +18,9 @@ public record MysqlAccounts(
 
   public static final String LOOPBACK_HOST = "127.0.0.1";
 
+  /** The source address of the sessions that a binlog address opens for its readers. */
+  public static final String BINLOG_HOST = "127.0.33.63";
+
   private static final String NODE_ACCOUNT = quote(NODE_USER) + "@" + quote(LOOPBACK_HOST);
   private static final String CLONE_ACCOUNT = quote(CLONE_USER) + "@'%'";
   private static final String SCHEMA_PRIVILEGES =
@@ -104,11 +107,11 @@ public record MysqlAccounts(
   }
 
   private String formatApplicationAccount() {
-    return formatAccount(applicationUser);
+    return formatAccount(applicationUser, "%");
   }
 
-  static String formatAccount(String user) {
-    return quote(user) + "@'%'";
+  static String formatAccount(String user, String host) {
+    return quote(user) + "@" + quote(host);
   }
 
   /**

@@ -43,7 +43,7 @@ public record MysqlLogins(AdminSession session) {
    * its privileges on the system schemas are revoked. No other login may have the account's name.
    */
   public void createLogin(ServiceAccount account) throws SQLException {
-    String user = MysqlAccounts.formatAccount(account.name());
+    String user = MysqlAccounts.formatAccount(account.name(), account.role().getLoginHost());
     session.execute(
         TIMEOUT,
         "CREATE USER IF NOT EXISTS "

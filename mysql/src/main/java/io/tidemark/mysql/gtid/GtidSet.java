@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A set of GTIDs, such as {@code gtid_executed}. Immutable. */
@@ -176,6 +178,22 @@ public final class GtidSet {
     long[][] updated = intervals.clone();
     updated[index] = Intervals.union(intervals[index], added);
     return new GtidSet(sources, updated);
+  }
+
+  /** Returns whether the set has a GTID of the server {@code uuid}. */
+  public boolean containsUuid(UUID uuid) {
+    return Arrays.stream(sources).anyMatch(source -> source.uuid.equals(uuid));
+  }
+
+  /** Returns the GTIDs whose UUID {@code predicate} accepts. */
+  public GtidSet filterByUuid(Predicate<UUID> predicate) {
+    int[] indexes =
+        IntStream.range(0, sources.length)
+            .filter(index -> predicate.test(sources[index].uuid))
+            .toArray();
+    return new GtidSet(
+        Arrays.stream(indexes).mapToObj(index -> sources[index]).toArray(Source[]::new),
+        Arrays.stream(indexes).mapToObj(index -> intervals[index]).toArray(long[][]::new));
   }
 
   /** Returns the GTIDs that are in this set or in {@code other}. */

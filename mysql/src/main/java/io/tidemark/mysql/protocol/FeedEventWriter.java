@@ -54,7 +54,7 @@ final class FeedEventWriter implements BinlogEventSink {
       return;
     }
     fileNumber++;
-    fileName = String.format(Locale.ROOT, "tidemark.%06d", fileNumber).getBytes(US_ASCII);
+    fileName = formatFileName(fileNumber).getBytes(US_ASCII);
     offsetBytes = FIRST_EVENT_OFFSET;
     ByteBuffer rotate = PacketWriter.allocatePayload(Long.BYTES + fileName.length);
     writeArtificialEvent(EventType.ROTATE, rotate.putLong(offsetBytes).put(fileName).array(), 0);
@@ -109,6 +109,10 @@ final class FeedEventWriter implements BinlogEventSink {
     writer.writePayload(EVENT_MARKER, 0, EVENT_MARKER.length);
     crc.reset();
     writeBody(header.array(), 0, HEADER_BYTES);
+  }
+
+  static String formatFileName(int number) {
+    return String.format(Locale.ROOT, "tidemark.%06d", number);
   }
 
   static byte[] createHeader(int type) {

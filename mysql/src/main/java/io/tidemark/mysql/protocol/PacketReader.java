@@ -1,6 +1,7 @@
 package io.tidemark.mysql.protocol;
 
 import io.tidemark.mysql.binlog.BulkInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,6 +68,36 @@ final class PacketReader extends BulkInputStream {
       position = 0;
       limit = count;
     }
+  }
+
+  /** Returns the unread bytes of the current frame. */
+  int getFrameBytes() {
+    return frameRemainingBytes;
+  }
+
+  /** Copies the packet that has just begun, whose length is unknown until its last frame. */
+  void copyFramesTo(PacketWriter writer) throws IOException {
+    while (true) {
+      writer.writeFrameHeader(frameRemainingBytes);
+      while (frameRemainingBytes > 0) {
+        fillBuffer();
+        int count = Math.min(frameRemainingBytes, limit - position);
+        writer.writeFrameBytes(buffer, position, count);
+        position += count;
+        frameRemainingBytes -= count;
+      }
+      if (!hasNextFrame) {
+        return;
+      }
+      readFrameHeader();
+    }
+  }
+
+  /** Returns the received bytes that are unread, and forgets them. */
+  InputStream takeBufferedBytes() {
+    InputStream bytes = new ByteArrayInputStream(buffer, position, limit - position);
+    position = limit;
+    return bytes;
   }
 
   int getSequenceId() {

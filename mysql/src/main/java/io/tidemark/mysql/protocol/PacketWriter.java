@@ -46,7 +46,7 @@ final class PacketWriter {
       throw new IllegalStateException("Previous packet lacks " + packetRemainingBytes + " bytes");
     }
     packetRemainingBytes = lengthBytes;
-    writeFrameHeader();
+    beginFrame();
   }
 
   void writePayload(byte[] bytes, int offset, int length) throws IOException {
@@ -62,18 +62,27 @@ final class PacketWriter {
       packetRemainingBytes -= count;
       frameRemainingBytes -= count;
       if (frameRemainingBytes == 0 && hasNextFrame) {
-        writeFrameHeader();
+        beginFrame();
       }
     }
+  }
+
+  /** Starts a frame whose {@code lengthBytes} bytes follow through {@link #writeFrameBytes}. */
+  void writeFrameHeader(int lengthBytes) throws IOException {
+    output.write(frameHeader.putInt(0, lengthBytes | (sequenceId++ << 24)).array());
+  }
+
+  void writeFrameBytes(byte[] bytes, int offset, int length) throws IOException {
+    output.write(bytes, offset, length);
   }
 
   void flush() throws IOException {
     output.flush();
   }
 
-  private void writeFrameHeader() throws IOException {
+  private void beginFrame() throws IOException {
     frameRemainingBytes = Math.min(packetRemainingBytes, MAX_FRAME_BYTES);
     hasNextFrame = frameRemainingBytes == MAX_FRAME_BYTES;
-    output.write(frameHeader.putInt(0, frameRemainingBytes | (sequenceId++ << 24)).array());
+    writeFrameHeader(frameRemainingBytes);
   }
 }

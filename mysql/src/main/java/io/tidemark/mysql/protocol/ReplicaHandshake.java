@@ -36,15 +36,6 @@ final class ReplicaHandshake {
   private static final int USER_NAME_OFFSET = 32;
   private static final byte[] FAST_AUTHENTICATION_SUCCESS = {1, 3};
   private static final byte VAR_STRING_TYPE = (byte) 0xFD;
-  private static final byte EOF_MARKER = (byte) 0xFE;
-  private static final byte ERROR_MARKER = (byte) 0xFF;
-
-  private static final int COM_QUERY = 0x03;
-  private static final int COM_PING = 0x0E;
-  private static final int COM_REGISTER_REPLICA = 0x15;
-  private static final int COM_BINLOG_DUMP_GTID = 0x1E;
-  private static final int DUMP_FILE_NAME_LENGTH_OFFSET = 7;
-
   private static final short ACCESS_DENIED_ERROR = 1045;
   private static final short UNKNOWN_SYSTEM_VARIABLE_ERROR = 1193;
 
@@ -52,12 +43,12 @@ final class ReplicaHandshake {
   private static final int MAX_COMMAND_BYTES = 8 << 20;
   private static final int MAX_RESPONSE_BYTES = 256;
 
-  private final PacketReader reader;
+  private final PacketChannel channel;
   private final PacketWriter writer;
 
-  ReplicaHandshake(PacketReader reader, PacketWriter writer) {
-    this.reader = reader;
-    this.writer = writer;
+  ReplicaHandshake(PacketChannel channel) {
+    this.channel = channel;
+    writer = channel.getWriter();
   }
 
   /** Runs the handshake and returns the GTIDs that the replica already has. */
@@ -65,13 +56,14 @@ final class ReplicaHandshake {
     try {
       authenticate(user, password);
       while (true) {
-        ByteBuffer command = readRequest(MAX_COMMAND_BYTES);
+        ByteBuffer command = channel.readPacket(MAX_COMMAND_BYTES);
         int code = command.get();
         switch (code) {
-          case COM_QUERY -> answerQuery(UTF_8.decode(command).toString().toUpperCase(Locale.ROOT));
-          case COM_PING, COM_REGISTER_REPLICA -> writeOk();
-          case COM_BINLOG_DUMP_GTID -> {
-            return parseDumpRequest(command);
+          case Commands.QUERY ->
+              answerQuery(UTF_8.decode(command).toString().toUpperCase(Locale.ROOT));
+          case Commands.PING, Commands.REGISTER_REPLICA -> channel.writeOk();
+          case Commands.BINLOG_DUMP_GTID -> {
+            return DumpRequest.parse(command).gtidSet();
           }
           default -> throw new ProtocolException("The replica sent unsupported command " + code);
         }
@@ -91,16 +83,17 @@ final class ReplicaHandshake {
     byte[] scramble = Security.scrambleCachingSha2(password.getBytes(UTF_8), nonce);
     ByteBuffer expected = allocateResponse();
     putTerminatedText(expected, user).put((byte) scramble.length).put(scramble);
-    ByteBuffer login = readRequest(MAX_LOGIN_BYTES).position(USER_NAME_OFFSET);
+    ByteBuffer login = channel.readPacket(MAX_LOGIN_BYTES).position(USER_NAME_OFFSET);
     byte[] actual = new byte[expected.capacity()];
     login.get(actual, 0, Math.min(expected.position(), login.remaining()));
     if (!MessageDigest.isEqual(expected.array(), actual)) {
-      writeError(ACCESS_DENIED_ERROR, "#28000Access to the Tidemark replica feed denied");
-      writer.flush();
+      channel.writeError(
+          ACCESS_DENIED_ERROR, "28000", "Access to the Tidemark replica feed denied");
+
       throw new ProtocolException("The client sent a wrong user name or password");
     }
     writer.writePacket(allocateResponse().put(FAST_AUTHENTICATION_SUCCESS));
-    writeOk();
+    channel.writeOk();
   }
 
   private void writeGreeting(byte[] nonce) throws IOException {
@@ -120,20 +113,6 @@ final class ReplicaHandshake {
     writer.writePacket(putTerminatedText(greeting, AUTHENTICATION_PLUGIN));
   }
 
-  private ByteBuffer readRequest(int maxBytes) throws IOException {
-    writer.flush();
-    ByteBuffer request = reader.readPacket(maxBytes);
-    writer.setSequenceId(reader.getSequenceId() + 1);
-    return request;
-  }
-
-  private static GtidSet parseDumpRequest(ByteBuffer command) {
-    int fileNameBytes = command.position(DUMP_FILE_NAME_LENGTH_OFFSET).getInt();
-    // The file offset and the length of the GTID set follow the file name.
-    command.position(command.position() + fileNameBytes + Long.BYTES + Integer.BYTES);
-    return GtidSet.decode(command);
-  }
-
   private void answerQuery(String query) throws IOException {
     switch (query) {
       case "SELECT UNIX_TIMESTAMP()" -> writeValue(Long.toString(Instant.now().getEpochSecond()));
@@ -144,9 +123,9 @@ final class ReplicaHandshake {
       case "SELECT @SOURCE_BINLOG_CHECKSUM" -> writeValue("CRC32");
       default -> {
         if (query.startsWith("SET @")) {
-          writeOk();
+          channel.writeOk();
         } else {
-          writeError(UNKNOWN_SYSTEM_VARIABLE_ERROR, "#HY000Unknown system variable");
+          channel.writeError(UNKNOWN_SYSTEM_VARIABLE_ERROR, "HY000", "Unknown system variable");
         }
       }
     }
@@ -166,25 +145,9 @@ final class ReplicaHandshake {
             .putInt(value.length())
             .put(VAR_STRING_TYPE)
             .put(new byte[5])); // Flags, scale and padding.
-    writeEof();
+    channel.writeEof();
     writer.writePacket(putSizedText(allocateResponse(), value));
-    writeEof();
-  }
-
-  private void writeOk() throws IOException {
-    // Marker, affected row count, last insert id, status and warning count.
-    writer.writePacket(
-        allocateResponse().put(new byte[3]).putShort(AUTOCOMMIT_STATUS).putShort((short) 0));
-  }
-
-  private void writeEof() throws IOException {
-    writer.writePacket(
-        allocateResponse().put(EOF_MARKER).putShort((short) 0).putShort(AUTOCOMMIT_STATUS));
-  }
-
-  private void writeError(short code, String stateAndMessage) throws IOException {
-    writer.writePacket(
-        allocateResponse().put(ERROR_MARKER).putShort(code).put(stateAndMessage.getBytes(UTF_8)));
+    channel.writeEof();
   }
 
   private static ByteBuffer allocateResponse() {

@@ -18,6 +18,9 @@ public final class SourceSession implements AutoCloseable {
    */
   public static final int SERVER_ID = 0xFFFF_FFFE;
 
+  /** The name of the virtual binlog file with which every session starts. */
+  public static final String FIRST_FILE_NAME = FeedEventWriter.formatFileName(1);
+
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
 
   private final Socket socket;
@@ -26,7 +29,7 @@ public final class SourceSession implements AutoCloseable {
   private final GtidSet replicaGtidSet;
   private final DependencyMapper dependencies = new DependencyMapper();
 
-  private SourceSession(Socket socket, PacketWriter packets, GtidSet replicaGtidSet) {
+  SourceSession(Socket socket, PacketWriter packets, GtidSet replicaGtidSet) {
     this.socket = socket;
     this.packets = packets;
     this.writer = new FeedEventWriter(packets);
@@ -42,12 +45,10 @@ public final class SourceSession implements AutoCloseable {
   public static SourceSession accept(Socket socket, String user, String password)
       throws IOException {
     try {
-      socket.setTcpNoDelay(true);
       socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
-      PacketWriter packets = new PacketWriter(socket.getOutputStream());
-      PacketReader reader = new PacketReader(socket.getInputStream());
+      PacketChannel channel = new PacketChannel(socket);
       return new SourceSession(
-          socket, packets, new ReplicaHandshake(reader, packets).run(user, password));
+          socket, channel.getWriter(), new ReplicaHandshake(channel).run(user, password));
     } catch (IOException e) {
       socket.close();
       throw e;

@@ -49,8 +49,9 @@ record AccountRoutes(
                     body.getString("name"),
                     AccountRole.parse(body.getString("role")),
                     body.getString("password_hash")));
-    if (account.role() == AccountRole.ADMIN && !supportsAdminRole()) {
-      throw ApiRequest.createInvalidError("upgrade all nodes of the shard to use the role admin");
+    if (account.role().needsLogFormat3() && !supportsAdminRole()) {
+      throw ApiRequest.createInvalidError(
+          "upgrade all nodes of the shard to use the role " + account.role());
     }
     return keyRoutes.submitCommand(
         ServiceKeyStore.encodeAccountCreation(account), "Created account " + account.name());

@@ -289,7 +289,8 @@ public final class AdminClient {
         null,
         null,
         node.zone(),
-        !node.isObserver());
+        !node.isObserver(),
+        null);
   }
 
   /** Returns the nodes of all shards. */

@@ -2,6 +2,7 @@ package io.tidemark.server.admin;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.mysql.control.AccountRole;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.PasswordRotation;
@@ -53,6 +54,13 @@ public final class AdminServices implements AutoCloseable {
     this.shard = config.self().shard();
     this.accounts = config.credentials().toMysqlAccounts();
     apiKeys.setCurrentCondition(() -> false);
+  }
+
+  /** Returns whether {@code name} is a service account that may use the binlog address. */
+  public boolean isReplicationAccount(String name) {
+    return keyStore.getKeyList().listEffectiveAccounts().stream()
+        .anyMatch(
+            account -> account.name().equals(name) && account.role() == AccountRole.REPLICATION);
   }
 
   public ApiKeys getApiKeys() {

@@ -1,7 +1,5 @@
 package io.tidemark.server.apply;
 
-import io.tidemark.mysql.binlog.BinlogEvent;
-import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.rewrite.BinlogEventSink;
 import io.tidemark.mysql.binlog.rewrite.QuarantineCause;
@@ -134,7 +132,7 @@ final class TransactionSender {
   private void sendEvents(Plan plan) throws IOException, SQLException {
     LoggedTransaction transaction = plan.transaction;
     if (plan.content == null) {
-      session.sendEmptyTransaction(transaction.getPosition(), readGtidEvent(transaction));
+      session.sendEmptyTransaction(transaction.getPosition(), transaction.readGtidEvent());
     } else {
       sendContent(plan, plan.content);
     }
@@ -157,7 +155,7 @@ final class TransactionSender {
     boolean isBarrier = transaction.getKind() == TransactionKind.XA_COMMIT;
     BinlogEventSink sink =
         session.beginTransaction(
-            transaction.getPosition(), readGtidEvent(transaction), serverId, isBarrier);
+            transaction.getPosition(), transaction.readGtidEvent(), serverId, isBarrier);
     Collection<TableName> ddlTables =
         transaction.getKind() == TransactionKind.DDL ? transaction.getTables() : null;
     boolean isExactDdl =
@@ -177,11 +175,5 @@ final class TransactionSender {
     return analysis.needsStrict()
         ? analysis.tables().stream().noneMatch(mode::isQuarantined)
         : !analysis.needsIdempotent() && mode.quarantinedTables().isEmpty();
-  }
-
-  private static BinlogEvent readGtidEvent(LoggedTransaction transaction) {
-    try (BinlogEventReader events = transaction.openEvents()) {
-      return Objects.requireNonNull(events.next());
-    }
   }
 }

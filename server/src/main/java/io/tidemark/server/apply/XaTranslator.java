@@ -82,7 +82,7 @@ public final class XaTranslator {
    * Returns the transaction whose events the replica applies at the position of {@code
    * transaction}, or null if it applies none.
    */
-  static @Nullable LoggedTransaction selectContent(LoggedTransaction transaction) {
+  public static @Nullable LoggedTransaction selectContent(LoggedTransaction transaction) {
     String xid = transaction.getInfo().xid();
     if (xid == null) {
       return transaction;

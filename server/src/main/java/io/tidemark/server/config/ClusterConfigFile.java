@@ -210,7 +210,11 @@ final class ClusterConfigFile {
     }
     entries.put("data_directory", formatPath(node.dataDirectory()));
     if (!node.ports().equals(Ports.DEFAULTS)) {
-      entries.put("ports", SettingsBinder.flatten(node.ports()));
+      var ports = new LinkedHashMap<>(SettingsBinder.flatten(node.ports()));
+      if (node.ports().binlog() == 0) {
+        ports.remove("binlog");
+      }
+      entries.put("ports", ports);
     }
     if (!node.raftAddresses().isEmpty()) {
       Map<String, String> addresses = new TreeMap<>();

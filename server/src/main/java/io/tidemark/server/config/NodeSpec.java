@@ -2,6 +2,7 @@ package io.tidemark.server.config;
 
 import io.netty.util.NetUtil;
 import io.tidemark.client.ClientConfig;
+import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.Zones;
 import java.nio.file.Path;
@@ -100,6 +101,21 @@ public record NodeSpec(
 
   public HostPort getBinaryAddress() {
     return new HostPort(host, ports.binary());
+  }
+
+  /** Returns the address for binlog readers. Without a port of its own, it is on loopback. */
+  public HostPort getBinlogAddress() {
+    return selectBinlogAddress(host);
+  }
+
+  public HostPort getBinlogBindAddress() {
+    return selectBinlogAddress(bindHost);
+  }
+
+  private HostPort selectBinlogAddress(String publicHost) {
+    return ports.binlog() == 0
+        ? new HostPort(MysqlAccounts.BINLOG_HOST, ports.feed())
+        : new HostPort(publicHost, ports.binlog());
   }
 
   public String getHttpUrl() {

@@ -6,6 +6,9 @@ package io.tidemark.server.consensus;
  * commit e2265c8d supports needs no constant, because nodes refuse older peers.
  */
 public enum NodeCapability {
-  /** The replicated states {@code topology} and {@code voters}, and the account role admin. */
+  /**
+   * The replicated states {@code topology} and {@code voters}, and the account roles admin and
+   * replication.
+   */
   LOG_FORMAT_3,
 }

@@ -137,6 +137,25 @@ final class AppliedLog implements CommittedLog {
   }
 
   @Override
+  public GtidSet getExpiredGtidSet() {
+    return seekIndex.getBase().prefix().gtidSet();
+  }
+
+  @Override
+  public GtidSet getGtidSet(long position) {
+    // The search tests the prefix that it returns, unless that is the base of the memory tail.
+    List<GtidSet> matches = new ArrayList<>();
+    findLastPosition(
+        prefix -> {
+          if (prefix.position() == position) {
+            matches.add(prefix.gtidSet());
+          }
+          return prefix.position() <= position;
+        });
+    return matches.isEmpty() ? CommittedLog.super.getGtidSet(position) : matches.get(0);
+  }
+
+  @Override
   public long findLongestPrefix(GtidSet gtidSet) {
     return state.genesis() == null
         ? NO_POSITION

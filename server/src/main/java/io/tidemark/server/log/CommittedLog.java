@@ -7,6 +7,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.server.conversion.ConversionSummary;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,26 @@ public interface CommittedLog {
 
   /** Returns the last position and its GTID set atomically; 0 and empty before the genesis. */
   LogPrefix getEnd();
+
+  /** Returns the GTIDs before {@link #getFirstPosition()}, with the base set. */
+  default GtidSet getExpiredGtidSet() {
+    return getGtidSet(getFirstPosition() - 1);
+  }
+
+  /**
+   * Returns the base set plus the GTIDs up to the committed {@code position}.
+   *
+   * @throws PositionExpiredException if {@code position + 1} is no longer retained
+   */
+  default GtidSet getGtidSet(long position) {
+    LogPrefix end = getEnd();
+    GtidSet laterGtids = GtidSet.EMPTY;
+    LogCursor cursor = openCursor(position);
+    while (cursor.getPosition() < end.position()) {
+      laterGtids = laterGtids.with(Objects.requireNonNull(cursor.poll()).getGtid());
+    }
+    return end.gtidSet().subtract(laterGtids);
+  }
 
   /**
    * Returns the highest position whose prefix, base set included, is contained in {@code gtidSet}.

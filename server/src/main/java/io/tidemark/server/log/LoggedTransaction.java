@@ -1,5 +1,6 @@
 package io.tidemark.server.log;
 
+import io.tidemark.mysql.binlog.BinlogEvent;
 import io.tidemark.mysql.binlog.BinlogEventReader;
 import io.tidemark.mysql.binlog.CorrectedEventReader;
 import io.tidemark.mysql.binlog.TransactionKind;
@@ -90,6 +91,13 @@ public interface LoggedTransaction {
           openEvents(), correction, getInfo().attributes().tableOptions());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the transaction's first event. */
+  default BinlogEvent readGtidEvent() {
+    try (BinlogEventReader events = openEvents()) {
+      return Objects.requireNonNull(events.next());
     }
   }
 

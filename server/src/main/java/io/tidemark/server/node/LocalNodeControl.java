@@ -58,7 +58,8 @@ record LocalNodeControl(
         watermarks.quarantine().getReleaseCount(),
         repairs.getStatus(),
         self.zone(),
-        consensus.isVoter());
+        consensus.isVoter(),
+        self.getBinlogAddress().toString());
   }
 
   @Override

@@ -16,6 +16,8 @@ import io.tidemark.server.archive.service.ArchiveService;
 import io.tidemark.server.binary.BinaryServer;
 import io.tidemark.server.binary.ListenerContext;
 import io.tidemark.server.binary.ServedShard;
+import io.tidemark.server.binlog.BinlogContext;
+import io.tidemark.server.binlog.BinlogServer;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.consensus.Consensus;
@@ -45,6 +47,7 @@ import io.tidemark.server.read.LocalReadService;
 import io.tidemark.server.repair.QuarantineEndStore;
 import io.tidemark.server.repair.RepairContext;
 import io.tidemark.server.repair.RepairService;
+import io.tidemark.server.repair.UnreproducedReporter;
 import io.tidemark.server.role.DiskProbe;
 import io.tidemark.server.role.DiskWatchdog;
 import io.tidemark.server.role.RoleContext;
@@ -164,7 +167,7 @@ public final class Node implements AutoCloseable {
             mysql.getEndpoint(),
             watermarks,
             servingState);
-    RepairService repairs = addComponent(new RepairService(repairContext, registry));
+    RepairService repairs = startRepairs(repairContext);
     FlowController flow =
         new FlowController(
             consensus,
@@ -194,6 +197,7 @@ public final class Node implements AutoCloseable {
             admin, consensus, mysql, roles, repairs, flow, watermarks, servingState);
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
     startListeners(membership, mysql.getEndpoint(), control, repairs);
+    startBinlogServer(consensus);
     addComponent(roles).start();
     monitor.start(consensus, watermarks);
   }
@@ -309,6 +313,20 @@ public final class Node implements AutoCloseable {
     membership.routes().accept(httpServer.getRouter());
     httpServer.start(
         new HostPort(self.bindHost(), self.ports().http()), self.usesClientTls() ? tls : null);
+  }
+
+  private RepairService startRepairs(RepairContext context) {
+    var reporter = new UnreproducedReporter(context, quarantineEnds);
+    startTimer("unreproduced-reporter", UnreproducedReporter.CHECK_INTERVAL, reporter::reportIfDue);
+    return addComponent(new RepairService(context, registry));
+  }
+
+  private void startBinlogServer(Consensus consensus) throws IOException {
+    var context = new BinlogContext(consensus, watermarks, servingState);
+    addComponent(
+            new BinlogServer(
+                config.self(), context, settings.binlog(), tls, admin::isReplicationAccount))
+        .start(registry);
   }
 
   private EventPipeline createEventPipeline(CommittedLog log, MysqlEndpoint mysql) {

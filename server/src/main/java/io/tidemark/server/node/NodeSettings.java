@@ -2,6 +2,7 @@ package io.tidemark.server.node;
 
 import io.tidemark.server.archive.service.ArchiveSettings;
 import io.tidemark.server.binary.ListenerSettings;
+import io.tidemark.server.binlog.BinlogSettings;
 import io.tidemark.server.consensus.ConsensusSettings;
 import io.tidemark.server.delivery.StreamSettings;
 import io.tidemark.server.http.HttpSettings;
@@ -23,5 +24,6 @@ public record NodeSettings(
     ReadSettings read,
     RepairSettings repair,
     ArchiveSettings archive,
+    BinlogSettings binlog,
     ListenerSettings binary,
     HttpSettings http) {}

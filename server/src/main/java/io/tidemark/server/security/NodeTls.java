@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.PrivateFiles;
 import io.tidemark.server.config.TextFiles;
@@ -30,8 +33,10 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLSocketFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +52,7 @@ public final class NodeTls {
       String authorityPem,
       Instant expiryTime,
       SslContext listener,
+      SSLSocketFactory listenerSockets,
       SslContext peerServer,
       SslContext peerClient) {}
 
@@ -69,6 +75,24 @@ public final class NodeTls {
   /** Returns the handler for a connection accepted by the HTTP or binary listener. */
   public SslHandler newListenerHandler(ByteBufAllocator allocator) {
     return contexts.listener.newHandler(allocator);
+  }
+
+  /** Returns the factory of server sockets that equal {@link #newListenerHandler}. */
+  public SSLSocketFactory getListenerSocketFactory() {
+    return contexts.listenerSockets;
+  }
+
+  /** Returns the factory of client sockets for the local MySQL. They do not verify the server. */
+  public SSLSocketFactory getLoopbackSocketFactory() throws SSLException {
+    return createSocketFactory(
+        SslContextBuilder.forClient().trustManager(InsecureTrustManagerFactory.INSTANCE));
+  }
+
+  private static SSLSocketFactory createSocketFactory(SslContextBuilder builder)
+      throws SSLException {
+    return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build())
+        .context()
+        .getSocketFactory();
   }
 
   /** Returns the handler for an accepted peer connection. It requires a node certificate. */
@@ -206,6 +230,7 @@ public final class NodeTls {
         authorityPem,
         CertificateFiles.computeExpiryTime(chain, authorities),
         SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2").build(),
+        createSocketFactory(SslContextBuilder.forServer(key, chain)),
         SslContextBuilder.forServer(key, chain)
             .protocols("TLSv1.3")
             .trustManager(authorities)

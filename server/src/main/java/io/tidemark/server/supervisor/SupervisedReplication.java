@@ -14,6 +14,7 @@ import io.tidemark.mysql.control.MysqlAdmin;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.mysql.control.SafetySettingsCheck;
 import io.tidemark.mysql.control.ScheduledEvents;
+import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.apply.VisibilityTracker;
@@ -26,6 +27,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.log.CommittedLog;
 import io.tidemark.server.log.LogWriter;
+import io.tidemark.server.log.MarkerGtids;
 import io.tidemark.server.quarantine.AcceptedLoss;
 import io.tidemark.server.quarantine.QuarantineSet;
 import io.tidemark.server.role.DatabaseException;
@@ -202,7 +204,9 @@ final class SupervisedReplication implements ReplicationControl {
   @Override
   public CompletableFuture<Void> restorePrimaryState() throws DatabaseException {
     QuarantineSet quarantine = watermarks.quarantine();
-    if (log.listPreparedTransactions().isEmpty()
+    Gtid forkMarker = MarkerGtids.findDueForkMarker(log);
+    if (forkMarker == null
+        && log.listPreparedTransactions().isEmpty()
         && !quarantine.getState().mayLackChanges()
         && call("listing scheduled events", scheduledEvents::isEmpty)) {
       return CompletableFuture.completedFuture(null);
@@ -210,6 +214,11 @@ final class SupervisedReplication implements ReplicationControl {
     return operations.runAsync(
         "restoring XA transactions and scheduled events",
         () -> {
+          if (forkMarker != null) {
+            try (AdminSession markerSession = new AdminSession(endpoint)) {
+              MarkerGtids.commitForkMarker(markerSession, forkMarker);
+            }
+          }
           xaRestorer.restoreTransactions(endpoint);
           try (AdminSession eventSession = new AdminSession(endpoint)) {
             new ScheduledEvents(eventSession).enableEventsOn(endpoint);

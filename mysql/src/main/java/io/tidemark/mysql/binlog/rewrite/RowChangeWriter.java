@@ -22,6 +22,7 @@ import java.util.zip.CRC32;
 final class RowChangeWriter {
   private final RowCursor rows;
   private final boolean hasKey;
+  private final boolean writesAllColumns;
   private final BitSet allColumns = new BitSet();
 
   /**
@@ -52,15 +53,18 @@ final class RowChangeWriter {
       RowCursor rows,
       TableDefinition definition,
       boolean isSmallTable,
+      boolean writesAllColumns,
       Supplier<StatementBuilder> builders) {
+    this.writesAllColumns = writesAllColumns;
     this.rows = rows;
     TableSchema schema = rows.getTableMap().schema();
     hasKey = schema.hasPrimaryKey();
     uniqueColumns = findColumns(schema, definition.uniqueColumns());
     hasUnknownUniqueColumns = definition.hasUniqueIndex() && uniqueColumns.isEmpty();
     allColumns.set(0, schema.getColumnCount());
-    BitSet storedColumns = findColumns(schema, definition.unindexedStoredColumns());
-    if (hasKey) {
+    BitSet storedColumns =
+        writesAllColumns ? new BitSet() : findColumns(schema, definition.unindexedStoredColumns());
+    if (hasKey && !writesAllColumns) {
       schema.getPrimaryKeyIndexes().forEach(keyColumns::set);
     } else {
       keyColumns.or(allColumns);
@@ -105,7 +109,7 @@ final class RowChangeWriter {
         (rows.getFlags() & RowCursor.RELAXED_UNIQUE_CHECKS_FLAG)
             | (isChecked ? 0 : RowCursor.NO_FOREIGN_KEY_CHECKS_FLAG);
     BitSet afterColumns =
-        isSuspect && before != null && after != null
+        isSuspect && !writesAllColumns && before != null && after != null
             ? findChangedColumns(before, after)
             : allColumns;
     builder.addRow(

@@ -20,6 +20,7 @@ final class RowsRewriter implements AutoCloseable {
   private static final long MAX_LOADED_IMAGE_BYTES = 1 << 20;
 
   private final RewriteOptions options;
+  private final boolean isExport;
   private final BinlogEventSink sink;
   private final StatementTracker statements;
   private final LargeValueCopier copier;
@@ -33,7 +34,9 @@ final class RowsRewriter implements AutoCloseable {
       Catalog catalog,
       TransactionAnalysis analysis,
       RewriteOptions options,
+      boolean isExport,
       BinlogEventSink sink) {
+    this.isExport = isExport;
 
     this.options = options;
     this.sink = sink;
@@ -76,8 +79,11 @@ final class RowsRewriter implements AutoCloseable {
         switch (role) {
           case NONE -> rows.getTable();
           case KEYS, ROWS ->
-              rows.getType() == EventType.WRITE_ROWS ? statements.getRepairTarget() : null;
-          case TARGET, EVENTS -> null;
+              rows.getType() == EventType.WRITE_ROWS && !exportsEvents(rows)
+                  ? statements.getRepairTarget()
+                  : null;
+          case EVENTS -> exportsEvents(rows) ? statements.getRepairTarget() : null;
+          case TARGET -> null;
         };
     if (table == null) {
       return;
@@ -89,6 +95,7 @@ final class RowsRewriter implements AutoCloseable {
             rows,
             statements.getTableDefinition(table),
             options.smallTables().contains(table),
+            isExport,
             () -> new StatementBuilder(event, eventIndex, columns, tableMapBody, copier, sink));
     while (rows.nextRow(MAX_LOADED_IMAGE_BYTES)) {
       rewriteRow(rows, table, role, writer);
@@ -99,6 +106,11 @@ final class RowsRewriter implements AutoCloseable {
   @Override
   public void close() {
     copier.close();
+  }
+
+  /** An insert of a keyless row would duplicate it in a copy that needs no repair. */
+  private boolean exportsEvents(RowCursor scratchRows) {
+    return isExport && scratchRows.getTableMap().schema().hasPrimaryKey();
   }
 
   private void rewriteRow(
@@ -115,6 +127,8 @@ final class RowsRewriter implements AutoCloseable {
     if (role == RepairTables.Role.KEYS) {
       writer.deleteUnchecked(Objects.requireNonNull(rows.getAfterImage()));
       return;
+    } else if (role == RepairTables.Role.EVENTS) {
+      exportRepairedRow(rows, statements.getTableDefinition(table).hasUniqueIndex(), writer);
     } else if (role == RepairTables.Role.ROWS
         || (isQuarantined && hasKey && !isSuspect && !hasDocumentId(rows))) {
       overwriteRow(rows, canCascade, writer);
@@ -135,6 +149,19 @@ final class RowsRewriter implements AutoCloseable {
    */
   private static boolean hasDocumentId(RowCursor rows) {
     return rows.getTableMap().schema().findColumnIndex("FTS_DOC_ID") >= 0;
+  }
+
+  /** An update can conflict with a row that is repaired later, and IDEMPOTENT would skip it. */
+  private static void exportRepairedRow(
+      RowCursor rows, boolean hasUniqueIndex, RowChangeWriter writer) throws IOException {
+    RowImage before = rows.getBeforeImage();
+    RowImage after = rows.getAfterImage();
+    if (hasUniqueIndex && before != null && after != null) {
+      writer.deleteUnchecked(before);
+      writer.upsertUnchecked(after);
+    } else {
+      writer.applyChange(/* isChecked= */ false, /* isSuspect= */ false);
+    }
   }
 
   /** Gives a keyed row its logged state, whatever state the copy has. */

@@ -23,19 +23,29 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionRewriter {
   private final TableMapCache tableMapCache = new TableMapCache();
   private final boolean splitsAllStatements;
+  private final boolean isExport;
 
   /** Creates a rewriter that copies the rows events of ordinary transactions. */
   public TransactionRewriter() {
-    this(false);
+    this(false, false);
   }
 
-  private TransactionRewriter(boolean splitsAllStatements) {
+  private TransactionRewriter(boolean splitsAllStatements, boolean isExport) {
+    this.isExport = isExport;
     this.splitsAllStatements = splitsAllStatements;
   }
 
   /** Creates a rewriter that makes every rows event a statement with its own table map. */
   public static TransactionRewriter createSplittingStatements() {
-    return new TransactionRewriter(true);
+    return new TransactionRewriter(true, false);
+  }
+
+  /**
+   * Creates a rewriter for readers outside the cluster. Every row image has all columns, which
+   * change capture tools require, and a repair becomes the changes that consumers receive.
+   */
+  public static TransactionRewriter createExporting() {
+    return new TransactionRewriter(false, true);
   }
 
   /** Analyzes one transaction, and closes {@code events}. */
@@ -68,7 +78,8 @@ public final class TransactionRewriter {
     try (BinlogEventReader events = source.get();
         RowsRewriter rows =
             rewritesRows
-                ? new RowsRewriter(source, tableMapCache, catalog, analysis, options, sink)
+                ? new RowsRewriter(
+                    source, tableMapCache, catalog, analysis, options, isExport, sink)
                 : null) {
       String timeZone = options.timeZone();
       long eventIndex = 0;

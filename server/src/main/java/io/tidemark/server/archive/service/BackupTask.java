@@ -12,10 +12,8 @@ import io.tidemark.server.archive.ArchivedBackup;
 import io.tidemark.server.archive.ShardArchive;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.log.Lineage;
-import io.tidemark.server.quarantine.QuarantineEnd;
 import io.tidemark.server.quarantine.QuarantineSet;
 import io.tidemark.server.quarantine.QuarantineState;
-import io.tidemark.server.repair.QuarantineEndStore;
 import io.tidemark.server.supervisor.MysqlConfigs;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
 import io.tidemark.server.watermark.Watermarks;
@@ -25,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +56,7 @@ final class BackupTask {
   private volatile @Nullable NodeRole copyRole;
 
   private long nextListTimeNs = System.nanoTime();
-  private long reportedEndCount;
+
   private long peersIntactTimeNs = System.nanoTime();
 
   BackupTask(ArchiveContext context, ShardArchive archive, ArchiveProgress progress, Pacer pacer) {
@@ -74,7 +71,7 @@ final class BackupTask {
 
   /** Does the work that is due, which can take hours. */
   void runStep() throws IOException, InterruptedException, SQLException {
-    reportUnreproducedEnds();
+
     // Until the leader has caught up once, this cluster may not even own the archive.
     if (progress.getReport().gapPosition() < 0
         || context.consensus().getLog().getGenesis() == null) {
@@ -126,17 +123,6 @@ final class BackupTask {
     }
     try (var session = new AdminSession(MysqlConfigs.createNodeEndpoint(context.configs().get()))) {
       new CloneStatements(session).cancelLocalClone(directory, QUERY_TIMEOUT);
-    }
-  }
-
-  private void reportUnreproducedEnds() throws IOException, InterruptedException {
-    long endCount = context.watermarks().quarantine().getUnreproducedEndCount();
-    if (endCount != reportedEndCount && context.consensus().isCurrentWithin(MAX_STALENESS)) {
-      long position = context.consensus().getLog().getLastPosition();
-      QuarantineEndStore.commitRecord(
-          context.consensus(),
-          new QuarantineEnd(QuarantineEnd.Kind.UNREPRODUCED, position, List.of()));
-      reportedEndCount = endCount;
     }
   }
 

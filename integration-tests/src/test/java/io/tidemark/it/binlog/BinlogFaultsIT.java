@@ -1,0 +1,169 @@
+package io.tidemark.it.binlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.it.adoption.StockMysql;
+import io.tidemark.it.schema.RepairCluster;
+import io.tidemark.it.support.Launcher;
+import io.tidemark.it.support.TestCluster;
+import io.tidemark.mysql.control.AdminSession;
+import io.tidemark.mysql.control.DurableFiles;
+import io.tidemark.mysql.gtid.GtidSet;
+import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.server.config.NodeSpec;
+import io.tidemark.server.config.Ports;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cases in which a binlog address must refuse or stop a reader. */
+@Tag("long")
+@Timeout(600)
+class BinlogFaultsIT {
+  private static final String INSERT = "INSERT INTO shop.notes (note) VALUES (UUID())";
+  private static final String ROWS = "SELECT GROUP_CONCAT(id, note ORDER BY id) FROM shop.notes";
+  private static final String TLS = "SOURCE_SSL = 1";
+
+  @TempDir private Path directory;
+  private TestCluster cluster;
+  private BinlogReaders readers;
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void forkRefusesOnlyTheReadersOfDiscardedTransactions() throws Exception {
+    startCluster(TestCluster.builder());
+    try (StockMysql replica = readers.seedReplica("replica", Map.of())) {
+      replica.execute("CREATE DATABASE own_reports");
+      readers.followNode(replica, "s0-c", TLS);
+      GtidSet early = readers.getPrimaryGtidSet();
+      Launcher.runCommand("cluster", "stop", "--data-dir=" + cluster.getDirectory())
+          .assertSuccess();
+      cluster.start();
+      cluster.executeSql(0, INSERT);
+      readers.assertReplicaEquals(replica, ROWS);
+      assertThat(readers.getPrimaryGtidSet().toString()).contains("74696465-666f-726b");
+
+      cluster.stopNode("s0-c");
+      readers.followNode(replica, "s0-a", TLS);
+      cluster.executeSql(0, INSERT);
+      readers.assertReplicaEquals(replica, ROWS);
+      replica.execute("STOP REPLICA");
+      for (String nodeId : List.of("s0-a", "s0-b")) {
+        cluster.killNode(nodeId);
+        DurableFiles.deleteRecursively(cluster.getConfig().getNode(nodeId).dataDirectory());
+      }
+      cluster.start();
+      cluster.executeSql(0, INSERT);
+
+      for (String nodeId : List.of("s0-a", "s0-c")) {
+        readers.followNode(replica, nodeId, TLS);
+        assertThat(readers.waitForReplica(replica)).contains("1236", "has discarded");
+      }
+      readers.runMysqlbinlog("s0-b", early).assertSuccess();
+      assertNewSeedFollows();
+    }
+  }
+
+  @Test
+  void cloneOfADifferingCopyStopsReaders() throws Exception {
+    startCluster(TestCluster.builder());
+    try (StockMysql replica = readers.seedReplica("replica", Map.of())) {
+      readers.followNode(replica, cluster.waitForPrimary(0).id(), TLS);
+      new RepairCluster(cluster)
+          .damageCopy(cluster.getReplicas(0).get(0).id(), "DROP TABLE shop.notes");
+      cluster.executeSql(0, INSERT);
+      cluster.waitUntil(
+          "the marker is committed",
+          () ->
+              cluster
+                  .queryRows(cluster.waitForPrimary(0), "SELECT @@gtid_executed")
+                  .get(0)
+                  .contains("74696465-6469-6666"));
+
+      assertThat(readers.waitForReplica(replica)).contains("1236", "may not reproduce");
+    }
+    cluster.waitUntilHealthy();
+    assertNewSeedFollows();
+  }
+
+  @Test
+  void enforcesRetentionTheConnectionLimitAndDroppedAccounts() throws Exception {
+    startCluster(
+        TestCluster.builder()
+            .setting("binlog.max_connections", 1)
+            .setting("consensus.segment_bytes", "256KiB")
+            .setting("consensus.retention_bytes", "1MiB")
+            .configure(config -> config.mapNodes(BinlogFaultsIT::addBinlogPort)));
+    GtidSet early = readers.getPrimaryGtidSet();
+    for (int rowCount = 1; rowCount <= 12; rowCount++) {
+      cluster.executeSql(0, "INSERT INTO shop.notes (note) VALUES (REPEAT('x', 1 << 18))");
+      cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.notes", Integer.toString(rowCount));
+    }
+    cluster.waitUntil(
+        "the position has expired",
+        () ->
+            readers.runMysqlbinlog("s0-a", early).stderr().contains("purged required binary logs"));
+
+    try (StockMysql replica = readers.seedReplica("replica", Map.of());
+        AdminSession second = readers.openSession("s0-b")) {
+      readers.followNode(replica, "s0-b", TLS);
+      cluster.executeSql(0, INSERT);
+      readers.assertReplicaEquals(replica, "SELECT COUNT(*) FROM shop.notes");
+      assertThatThrownBy(() -> second.execute(TestCluster.TIMEOUT, "DO 0"))
+          .isInstanceOf(SQLException.class)
+          .hasMessageContaining("binlog.max_connections is 1");
+
+      Launcher.runCommand("accounts", "drop", "pipeline", "--data-dir=" + cluster.getDirectory())
+          .assertSuccess();
+      cluster.waitUntil(
+          "the stream has ended",
+          () -> cluster.readMetric("s0-b", "tidemark_binlog_connections") == 0);
+    }
+  }
+
+  private void assertNewSeedFollows() throws Exception {
+    try (StockMysql replica = readers.seedReplica("second", Map.of())) {
+      readers.followNode(replica, "s0-a", TLS);
+      cluster.executeSql(0, INSERT);
+      readers.assertReplicaEquals(replica, ROWS);
+    }
+  }
+
+  private void startCluster(TestCluster.Builder builder) throws Exception {
+    cluster = builder.start();
+    readers = BinlogReaders.create(cluster, directory, "pipeline");
+    cluster.executeSql(
+        0, "CREATE DATABASE shop", "CREATE TABLE shop.notes (id SERIAL, note MEDIUMTEXT)", INSERT);
+  }
+
+  private static NodeSpec addBinlogPort(NodeSpec node) {
+    Ports ports = node.ports();
+    return new NodeSpec(
+        node.id(),
+        node.shard(),
+        node.host(),
+        node.bindHost(),
+        new Ports(
+            ports.mysql(),
+            ports.http(),
+            ports.binary(),
+            ports.raft(),
+            ports.feed(),
+            TestPorts.reservePort()),
+        node.dataDirectory(),
+        node.raftAddresses(),
+        node.generation(),
+        node.zone());
+  }
+}
