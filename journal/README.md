@@ -56,6 +56,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Start time, and 48 shards on one machine](decisions/launcher-and-local-cluster.md)
 - [The log fetch and the archive's units](decisions/log-fetch.md)
 - [The archive and restore to a point in time](decisions/point-in-time-restore.md)
+- [The committed log as a replication source](decisions/binlog-source.md)
 - [Where the time goes in the main job](decisions/main-job.md)
 - [One memory budget, without collections](decisions/memory-budget.md)
 - [The mixed benchmark](decisions/mixed-benchmark.md)

@@ -9,7 +9,7 @@ import io.tidemark.it.support.MysqlPrograms;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.MysqlEndpoint;
-import io.tidemark.protocol.TableName;
+import io.tidemark.protocol.row.TableName;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
