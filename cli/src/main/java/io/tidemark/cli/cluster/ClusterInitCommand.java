@@ -56,7 +56,7 @@ final class ClusterInitCommand extends BaseCommand {
       paramLabel = "PORT",
       defaultValue = "7101",
       description =
-          "The HTTP port; the binary, Raft and feed ports follow it. Default: ${DEFAULT-VALUE}.")
+          "The HTTP port; the binary, Raft, feed and binlog ports follow it. Default: ${DEFAULT-VALUE}.")
   private int httpPort;
 
   @Option(

@@ -11,12 +11,19 @@ import io.tidemark.mysql.control.AdminSession;
 import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.testing.TestPorts;
+import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -76,6 +83,53 @@ class BinlogFaultsIT {
   }
 
   @Test
+  void debeziumAndMysqlbinlogLoseNoRowWhenTheirPrimaryIsKilledUnderLoad() throws Exception {
+    startCluster(TestCluster.builder());
+    cluster.executeSql(
+        0,
+        "CREATE DATABASE cdc",
+        "CREATE TABLE cdc.items (id INT PRIMARY KEY)",
+        "INSERT INTO cdc.items VALUES (0)");
+    GtidSet start = readers.getPrimaryGtidSet();
+    String primaryId = cluster.waitForPrimary(0).id();
+    List<String> replicaIds = cluster.getReplicas(0).stream().map(NodeStatus::id).toList();
+    AtomicBoolean isWriting = new AtomicBoolean(true);
+    FutureTask<Void> writer = new FutureTask<>(() -> insertItems(isWriting));
+    new Thread(writer).start();
+    Set<String> changes = new HashSet<>();
+    try {
+      try (var debezium = new EmbeddedDebezium(readers, replicaIds.get(0), "cdc")) {
+        debezium.waitForChange(cluster, "r [0]");
+        cluster.executeSql(0, "INSERT INTO cdc.items VALUES (-1)");
+        debezium.waitForChange(cluster, "c [-1]");
+        changes.addAll(debezium.stopEngine());
+      }
+      try (var debezium = new EmbeddedDebezium(readers, primaryId, "cdc")) {
+        cluster.executeSql(0, "INSERT INTO cdc.items VALUES (-2)");
+        debezium.waitForChange(cluster, "c [-2]");
+        cluster.killNode(primaryId);
+        cluster.executeSql(0, "INSERT INTO cdc.items VALUES (-3)");
+        changes.addAll(debezium.stopEngine());
+      }
+    } finally {
+      isWriting.set(false);
+      writer.get();
+    }
+    cluster.executeSql(0, "INSERT INTO cdc.items VALUES (-4)");
+    try (var debezium = new EmbeddedDebezium(readers, replicaIds.get(1), "cdc")) {
+      changes.addAll(debezium.waitForChange(cluster, "c [-4]"));
+    }
+
+    List<String> ids = cluster.queryRows(cluster.waitForPrimary(0), "SELECT id FROM cdc.items");
+    // An id that is in both the snapshot and the stream would appear twice.
+    assertThat(changes.stream().map(change -> change.replaceAll("[^-0-9]", "")).sorted().toList())
+        .isEqualTo(ids.stream().sorted().toList());
+    String output = readers.runMysqlbinlog(replicaIds.get(1), start).assertSuccess().stdout();
+    assertThat(output.lines().filter(line -> line.startsWith("### INSERT")).count())
+        .isEqualTo(ids.size() - 1);
+  }
+
+  @Test
   void cloneOfADifferingCopyStopsReaders() throws Exception {
     startCluster(TestCluster.builder());
     try (StockMysql replica = readers.seedReplica("replica", Map.of())) {
@@ -130,6 +184,21 @@ class BinlogFaultsIT {
           "the stream has ended",
           () -> cluster.readMetric("s0-b", "tidemark_binlog_connections") == 0);
     }
+  }
+
+  private Void insertItems(AtomicBoolean isWriting) throws Exception {
+    int id = 0;
+    while (isWriting.get()) {
+      try (Connection connection = cluster.openPrimaryConnection(0);
+          Statement statement = connection.createStatement()) {
+        while (isWriting.get()) {
+          statement.execute("INSERT INTO cdc.items VALUES (" + ++id + ")");
+        }
+      } catch (SQLException e) {
+        Thread.sleep(50); // The primary was killed.
+      }
+    }
+    return null;
   }
 
   private void assertNewSeedFollows() throws Exception {

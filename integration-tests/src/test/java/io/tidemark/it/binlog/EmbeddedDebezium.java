@@ -55,12 +55,18 @@ final class EmbeddedDebezium implements AutoCloseable {
     return List.copyOf(changes);
   }
 
-  @Override
-  public void close() throws IOException {
+  /** Stops the engine, and returns all of its changes. */
+  List<String> stopEngine() throws IOException {
     if (!completion.isDone()) {
       engine.close();
       completion.orTimeout(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
     }
+    return List.copyOf(changes);
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopEngine();
   }
 
   private void recordCompletion(boolean isSuccess, String message, Throwable error) {
