@@ -178,8 +178,7 @@ class BinlogFaultsIT {
           .isInstanceOf(SQLException.class)
           .hasMessageContaining("binlog.max_connections is 1");
 
-      Launcher.runCommand("accounts", "drop", "pipeline", "--data-dir=" + cluster.getDirectory())
-          .assertSuccess();
+      cluster.runCommand("accounts", "drop", "pipeline").assertSuccess();
       cluster.waitUntil(
           "the stream has ended",
           () -> cluster.readMetric("s0-b", "tidemark_binlog_connections") == 0);

@@ -31,13 +31,8 @@ public record BinlogReaders(
   public static BinlogReaders create(TestCluster cluster, Path directory, String name)
       throws Exception {
     Path file = directory.resolve(name + ".json");
-    Launcher.runCommand(
-            "accounts",
-            "create",
-            name,
-            "--role=replication",
-            "--output=" + file,
-            "--data-dir=" + cluster.getDirectory())
+    cluster
+        .runCommand("accounts", "create", name, "--role=replication", "--output=" + file)
         .assertSuccess();
     String password = Json.MAPPER.readTree(file.toFile()).get("password").asText();
     return new BinlogReaders(cluster, directory, new ClientConfig.MysqlAccount(name, password));
@@ -72,7 +67,6 @@ public record BinlogReaders(
         "mysqlbinlog",
         "--read-from-remote-source=BINLOG-DUMP-GTIDS",
         "--exclude-gtids=" + excluded,
-        "--to-last-log",
         "--verbose",
         "tidemark.000001");
   }
@@ -83,7 +77,7 @@ public record BinlogReaders(
     NodeStatus donor = cluster.getReplicas(0).get(0);
     Launcher.runCommand(
             "backup",
-            "--data-dir=" + cluster.getDirectory(),
+            "--config=" + cluster.getLocalCluster().getDirectory().getConfigFile(),
             "--node-id=" + donor.id(),
             "--output-dir=" + backup)
         .assertSuccess();

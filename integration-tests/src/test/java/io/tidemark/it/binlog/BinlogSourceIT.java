@@ -79,6 +79,7 @@ class BinlogSourceIT {
       replica.execute("SET sql_log_bin = 0", damage);
       RepairCluster repairs = new RepairCluster(cluster);
       repairs.damageCopy(getReplicaId(), damage);
+      assertThat(repairs.runCommand("check").stdout()).contains("keys include (2)");
       repairs.waitUntilEqual();
       readers.assertReplicaEquals(replica, rows);
     }

@@ -43,9 +43,15 @@ final class FeedEventWriter implements BinlogEventSink {
   private byte[] fileName = {};
   private long offsetBytes;
   private int serverId = SourceSession.SERVER_ID;
+  private int checksumBytes = CHECKSUM_BYTES;
 
   FeedEventWriter(PacketWriter writer) {
     this.writer = writer;
+  }
+
+  /** Omits the checksum of the rotate event that precedes the first format description. */
+  void omitFirstChecksum() {
+    checksumBytes = 0;
   }
 
   /** Starts the first virtual file, or the next if the current is full. Between transactions. */
@@ -58,6 +64,7 @@ final class FeedEventWriter implements BinlogEventSink {
     offsetBytes = FIRST_EVENT_OFFSET;
     ByteBuffer rotate = PacketWriter.allocatePayload(Long.BYTES + fileName.length);
     writeArtificialEvent(EventType.ROTATE, rotate.putLong(offsetBytes).put(fileName).array(), 0);
+    checksumBytes = CHECKSUM_BYTES;
     writeEvent(createHeader(EventType.FORMAT_DESCRIPTION), encodeFormatDescription());
   }
 
@@ -85,7 +92,7 @@ final class FeedEventWriter implements BinlogEventSink {
 
   @Override
   public void endEvent() throws IOException {
-    writer.writePayload(trailer.putInt(0, (int) crc.getValue()).array(), 0, CHECKSUM_BYTES);
+    writer.writePayload(trailer.putInt(0, (int) crc.getValue()).array(), 0, checksumBytes);
   }
 
   /** Writes an event that occupies no space in the virtual file. */
@@ -99,7 +106,7 @@ final class FeedEventWriter implements BinlogEventSink {
 
   private void beginPacket(byte[] originalHeader, int bodyLength, long endOffset)
       throws IOException {
-    int eventLength = HEADER_BYTES + bodyLength + CHECKSUM_BYTES;
+    int eventLength = HEADER_BYTES + bodyLength + checksumBytes;
     header
         .put(0, originalHeader)
         .putInt(BinlogEvent.SERVER_ID_OFFSET, serverId)

@@ -56,7 +56,7 @@ public final class RelayedSession {
     return client.readPacket(MAX_COMMAND_BYTES);
   }
 
-  /** Returns whether the server's last successful response reported an open transaction. */
+  /** Returns whether the session can have an open transaction. */
   public boolean isInTransaction() {
     return (serverStatus & IN_TRANSACTION_STATUS) != 0;
   }
@@ -75,7 +75,9 @@ public final class RelayedSession {
           last = relayUntilEnd();
         }
       }
-      if (!isError(last)) {
+      if (isError(last)) {
+        serverStatus |= IN_TRANSACTION_STATUS; // An error has no status, and can leave a read view.
+      } else {
         updateStatus(last);
         check.checkResult();
       }

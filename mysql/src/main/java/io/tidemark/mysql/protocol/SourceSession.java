@@ -55,6 +55,11 @@ public final class SourceSession implements AutoCloseable {
     }
   }
 
+  /** Serves a reader that learns of checksums only from the format description. */
+  public void omitFirstChecksum() {
+    writer.omitFirstChecksum();
+  }
+
   /** Returns the transactions that the replica had applied or received when it connected. */
   public GtidSet getReplicaGtidSet() {
     return replicaGtidSet;

@@ -45,6 +45,12 @@ final class BinlogDump {
     var exporter =
         new TransactionExporter(
             source, Objects.requireNonNull(session.executeQuery("SELECT @@GLOBAL.time_zone")));
+    String checksum =
+        session.executeQuery(
+            "SELECT COALESCE(@source_binlog_checksum, @master_binlog_checksum, 'NONE')");
+    if (!"CRC32".equalsIgnoreCase(checksum)) {
+      source.omitFirstChecksum();
+    }
     awaitReaderGtids();
     long startPosition = log.findLongestPrefix(request.gtidSet());
     if (startPosition == CommittedLog.NO_POSITION) {
