@@ -196,9 +196,10 @@ public final class Node implements AutoCloseable {
         new LocalNodeControl(
             admin, consensus, mysql, roles, repairs, flow, watermarks, servingState);
     addComponent(NodeMetrics.register(registry, control, config.self().dataDirectory()));
-    startListeners(membership, mysql.getEndpoint(), control, repairs);
+    BinaryServer listener = startListeners(membership, mysql.getEndpoint(), control, repairs);
     startBinlogServer(consensus);
     addComponent(roles).start();
+    components.push(listener::drainClients);
     monitor.start(consensus, watermarks);
   }
 
@@ -242,7 +243,7 @@ public final class Node implements AutoCloseable {
     return new Membership(consensus, consensus::addTo);
   }
 
-  private void startListeners(
+  private BinaryServer startListeners(
       Membership membership, MysqlEndpoint mysql, LocalNodeControl control, RepairService repairs)
       throws IOException {
     NodeSpec self = config.self();
@@ -292,7 +293,8 @@ public final class Node implements AutoCloseable {
             self.usesClientTls() ? tls::newListenerHandler : null,
             admin::getClientTopology);
     InetSocketAddress address = new InetSocketAddress(self.bindHost(), self.ports().binary());
-    addComponent(BinaryServer.start(address, listenerContext, settings.binary(), registry));
+    BinaryServer listener =
+        addComponent(BinaryServer.start(address, listenerContext, settings.binary(), registry));
 
     HttpBackend backend =
         new HttpBackend(
@@ -313,6 +315,7 @@ public final class Node implements AutoCloseable {
     membership.routes().accept(httpServer.getRouter());
     httpServer.start(
         new HostPort(self.bindHost(), self.ports().http()), self.usesClientTls() ? tls : null);
+    return listener;
   }
 
   private RepairService startRepairs(RepairContext context) {
