@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param comparison the state of the shard's comparisons, on its primary only
  * @param zone the zone of its machine, if the cluster has zones
  * @param isVoter false for an observer
+ * @param version its Tidemark release; commit e2265c8d omits it and {@code mysqlVersion}
  * @param binlogAddress where replicas and change capture tools read the committed log
  */
 public record NodeStatus(
@@ -40,6 +41,8 @@ public record NodeStatus(
     @Nullable ComparisonStatus comparison,
     @Nullable String zone,
     Boolean isVoter,
+    @Nullable String version,
+    @Nullable String mysqlVersion,
     @Nullable String binlogAddress) {
   /** Fills in the fields that a node of an earlier release omits. */
   public NodeStatus {
@@ -77,6 +80,8 @@ public record NodeStatus(
                 comparison.undecidedTables().stream().filter(isAllowed).toList()),
         zone,
         isVoter,
+        version,
+        mysqlVersion,
         binlogAddress);
   }
 }

@@ -314,6 +314,8 @@ public final class LocalCluster implements AutoCloseable {
         null,
         status.zone(),
         status.isVoter(),
+        status.version(),
+        status.mysqlVersion(),
         config.getNode(status.id()).getBinlogAddress().toString());
   }
 

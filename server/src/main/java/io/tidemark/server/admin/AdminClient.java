@@ -290,6 +290,8 @@ public final class AdminClient {
         null,
         node.zone(),
         !node.isObserver(),
+        null,
+        null,
         null);
   }
 
