@@ -25,20 +25,21 @@ import org.junit.jupiter.api.io.TempDir;
 /** Times readers of the same transactions from a binlog address and from a stock source in turn. */
 class BinlogCatchUpBenchmark {
   private static final int WRITER_COUNT = 32;
-  private static final int ROUND_COUNT = 3;
+  private static final int ROUND_COUNT = 5;
   private static final int TRANSACTION_COUNT = Integer.getInteger("binlog.transactions", 64_000);
   private static final int ROWS_PER_TRANSACTION = Integer.getInteger("binlog.rows", 1);
 
   @Test
   void timeCatchUp(@TempDir Path directory) throws Exception {
-    try (TestCluster cluster = TestCluster.start(1)) {
+    try (TestCluster cluster =
+        TestCluster.builder().nodeJavaOptions("-XX:TieredStopAtLevel=4").start()) {
       BinlogReaders readers = BinlogReaders.create(cluster, directory, "pipeline");
       cluster.executeSql(
           0, "CREATE DATABASE shop", "CREATE TABLE shop.notes (id SERIAL, note VARCHAR(300))");
       GtidSet start = readers.getPrimaryGtidSet();
       String nodeId = cluster.getReplicas(0).get(0).id();
       HostPort address = readers.getAddress(nodeId);
-      try (StockMysql stock = readers.seedReplica("source", Map.of());
+      try (StockMysql stock = readers.seedReplica("source", Map.of("binlog_row_metadata", "FULL"));
           StockMysql replica = readers.seedReplica("replica", Map.of())) {
         writeTransactions(cluster);
         readers.followNode(stock, nodeId, "SOURCE_SSL = 1");

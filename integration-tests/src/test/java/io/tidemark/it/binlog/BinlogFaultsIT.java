@@ -160,7 +160,7 @@ class BinlogFaultsIT {
             .setting("consensus.retention_bytes", "1MiB")
             .configure(config -> config.mapNodes(BinlogFaultsIT::addBinlogPort)));
     GtidSet early = readers.getPrimaryGtidSet();
-    for (int rowCount = 1; rowCount <= 12; rowCount++) {
+    for (int rowCount = 2; rowCount <= 12; rowCount++) {
       cluster.executeSql(0, "INSERT INTO shop.notes (note) VALUES (REPEAT('x', 1 << 18))");
       cluster.assertAllCopiesReturn("SELECT COUNT(*) FROM shop.notes", Integer.toString(rowCount));
     }

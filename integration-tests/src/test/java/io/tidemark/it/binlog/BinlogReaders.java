@@ -48,7 +48,7 @@ public record BinlogReaders(
         new MysqlEndpoint(address.host(), address.port(), account.user(), account.password()));
   }
 
-  GtidSet getPrimaryGtidSet() throws Exception {
+  public GtidSet getPrimaryGtidSet() throws Exception {
     return GtidSet.parse(
         cluster.queryRows(cluster.waitForPrimary(0), "SELECT @@gtid_executed").get(0));
   }
@@ -60,7 +60,7 @@ public record BinlogReaders(
   }
 
   /** Prints the transactions that {@code excluded} lacks. */
-  CommandResult runMysqlbinlog(String nodeId, GtidSet excluded)
+  public CommandResult runMysqlbinlog(String nodeId, GtidSet excluded)
       throws IOException, InterruptedException {
     return runProgram(
         nodeId,
@@ -93,6 +93,7 @@ public record BinlogReaders(
     Map<String, String> options = new HashMap<>(extraOptions);
     options.put("init_file", initFile.toString());
     options.put("partial_revokes", "ON");
+    options.put("disabled_storage_engines", "MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE");
     options.put("skip_replica_start", "ON");
     options.put("innodb_flush_log_at_trx_commit", "0");
     options.put("sync_binlog", "0");

@@ -164,6 +164,18 @@ class BinlogSourceIT {
       assertThatThrownBy(() -> session.execute(TIMEOUT, "UNLOCK TABLES"))
           .hasMessageContaining("ran during the read lock");
     }
+    String dump =
+        readers
+            .runProgram(
+                getReplicaId(),
+                "mysqldump",
+                "--single-transaction",
+                "--source-data=2",
+                "--no-tablespaces",
+                "locked")
+            .assertSuccess()
+            .stdout();
+    assertThat(dump).contains("CREATE TABLE `later`", "SET @@GLOBAL.GTID_PURGED");
     try (AdminSession session = readers.openSession(cluster.waitForPrimary(0).id())) {
       assertThatThrownBy(() -> session.execute(TIMEOUT, "FLUSH TABLES WITH READ LOCK"))
           .hasMessageContaining("use a replica");

@@ -30,11 +30,21 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Gives each {@link SqlCase} to a stock replica of a binlog address, which must have the primary's
- * rows or stop with an error. {@code -Dbinlog.mode=IDEMPOTENT} changes its applier's mode.
+ * rows or stop with a known error.
  */
 @Tag("long")
 @Timeout(300)
 class BinlogCasesIT {
+  /** The cases at which a stock applier stops, as it does under native replication. */
+  private static final Map<String, String> ERROR_CODES =
+      Map.of(
+          "alter_with_large_sort_buffer",
+          "1038",
+          "child_of_quarantined_parent",
+          "1452",
+          "multi_table_delete_cascade",
+          "1032");
+
   private static TestCluster cluster;
   private static BinlogReaders readers;
   private static StockMysql replica;
@@ -62,10 +72,7 @@ class BinlogCasesIT {
   @MethodSource("listCases")
   void stockReplicaEqualsThePrimaryOrStops(SqlCase sqlCase) throws Exception {
     if (replica == null) {
-      replica =
-          readers.seedReplica(
-              sqlCase.getDatabase(),
-              Map.of("replica_exec_mode", System.getProperty("binlog.mode", "STRICT")));
+      replica = readers.seedReplica(sqlCase.getDatabase(), Map.of());
       readers.followNode(replica, "s0-b", "SOURCE_SSL = 1");
     }
     Launcher.runProcess(
@@ -80,6 +87,9 @@ class BinlogCasesIT {
 
     try {
       String error = readers.waitForReplica(replica);
+      assertThat(error.split(":", 2)[0])
+          .as(error)
+          .isEqualTo(ERROR_CODES.getOrDefault(sqlCase.getDatabase(), ""));
       if (error.isEmpty()) {
         MysqlEndpoint primary =
             new RepairCluster(cluster).getNodeEndpoint(cluster.waitForPrimary(0).id());
@@ -87,7 +97,7 @@ class BinlogCasesIT {
             .as(sqlCase.toString())
             .isEqualTo(readRows(primary, sqlCase.getDatabase()));
       } else {
-        System.out.println("STOPPED " + sqlCase + ": " + error);
+
         replica.close();
         replica = null;
       }

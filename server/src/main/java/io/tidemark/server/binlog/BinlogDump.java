@@ -1,5 +1,6 @@
 package io.tidemark.server.binlog;
 
+import io.tidemark.mysql.binlog.rewrite.StreamTarget;
 import io.tidemark.mysql.gtid.Gtid;
 import io.tidemark.mysql.gtid.GtidSet;
 import io.tidemark.mysql.protocol.DumpRequest;
@@ -42,12 +43,14 @@ final class BinlogDump {
   void sendTransactions(CpuThrottle throttle)
       throws IOException, SQLException, InterruptedException {
     session.executeQuery("COMMIT"); // An open read view would delay InnoDB's purge and DDL.
+    String replicaUuid = queryValue("LOWER(COALESCE(@replica_uuid, @slave_uuid, ''))");
     var exporter =
         new TransactionExporter(
-            source, Objects.requireNonNull(session.executeQuery("SELECT @@GLOBAL.time_zone")));
+            source,
+            replicaUuid.isEmpty() ? StreamTarget.CHANGE_CAPTURE : StreamTarget.REPLICA,
+            queryValue("@@GLOBAL.time_zone"));
     String checksum =
-        session.executeQuery(
-            "SELECT COALESCE(@source_binlog_checksum, @master_binlog_checksum, 'NONE')");
+        queryValue("COALESCE(@source_binlog_checksum, @master_binlog_checksum, 'NONE')");
     if (!"CRC32".equalsIgnoreCase(checksum)) {
       source.omitFirstChecksum();
     }
@@ -65,7 +68,7 @@ final class BinlogDump {
       if (cursor.getPosition() < gate.get()) {
         LoggedTransaction transaction = Objects.requireNonNull(cursor.poll());
         if (!request.gtidSet().contains(transaction.getGtid())) {
-          checkFork(transaction);
+          checkFork(transaction, replicaUuid);
           exporter.sendTransaction(transaction);
         }
       } else {
@@ -119,20 +122,24 @@ final class BinlogDump {
    * A reader without a fork's marker has none of the new history. Whatever it has beyond the fork
    * is therefore from the discarded one, even if the log has the same GTID again.
    */
-  private void checkFork(LoggedTransaction transaction) throws IOException, SQLException {
+  private void checkFork(LoggedTransaction transaction, String replicaUuid) throws SQLException {
     Gtid gtid = transaction.getGtid();
     if (!MarkerGtids.isForkMarker(gtid)) {
       return;
     }
-    String ownUuid = session.executeQuery("SELECT LOWER(COALESCE(@replica_uuid, @slave_uuid, ''))");
+
     GtidSet discarded =
         request
             .gtidSet()
             .subtract(log.getGtidSet(transaction.getPosition()))
-            .filterByUuid(uuid -> !uuid.toString().equals(ownUuid));
+            .filterByUuid(uuid -> !uuid.toString().equals(replicaUuid));
     if (!discarded.isEmpty()) {
       throw createDiscardedError(discarded);
     }
+  }
+
+  private String queryValue(String expression) throws IOException, SQLException {
+    return Objects.requireNonNull(session.executeQuery("SELECT " + expression + " LIMIT 1"));
   }
 
   private static SQLException createDiscardedError(GtidSet gtids) {

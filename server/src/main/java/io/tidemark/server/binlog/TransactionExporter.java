@@ -5,6 +5,7 @@ import io.tidemark.mysql.binlog.DivergenceRisk;
 import io.tidemark.mysql.binlog.TransactionKind;
 import io.tidemark.mysql.binlog.rewrite.BinlogEventSink;
 import io.tidemark.mysql.binlog.rewrite.RewriteOptions;
+import io.tidemark.mysql.binlog.rewrite.StreamTarget;
 import io.tidemark.mysql.binlog.rewrite.TransactionAnalysis;
 import io.tidemark.mysql.binlog.rewrite.TransactionRewriter;
 import io.tidemark.mysql.protocol.SourceSession;
@@ -16,21 +17,24 @@ import io.tidemark.server.quarantine.DifferenceRecords;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Objects;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends transactions in the form for readers outside the cluster. That depends only on the log and
- * the cluster's default time zone, so every node sends the same events. Not thread-safe.
+ * Sends transactions in the form for readers outside the cluster. That depends only on the log, the
+ * kind of reader and the cluster's default time zone, so every node sends the same events. Not
+ * thread-safe.
  */
 final class TransactionExporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransactionExporter.class);
 
   private final SourceSession source;
   private final String defaultTimeZone;
-  private final TransactionRewriter rewriter = TransactionRewriter.createExporting();
+  private final TransactionRewriter rewriter;
 
-  TransactionExporter(SourceSession source, String defaultTimeZone) {
+  TransactionExporter(SourceSession source, StreamTarget target, String defaultTimeZone) {
+    rewriter = TransactionRewriter.createFor(target);
     this.source = source;
     this.defaultTimeZone = defaultTimeZone;
   }
@@ -56,8 +60,13 @@ final class TransactionExporter {
         source.beginTransaction(
             position, transaction.readGtidEvent(), SourceSession.SERVER_ID, isBarrier);
     RewriteOptions options =
-        RewriteOptions.of(
-            Objects.requireNonNullElse(content.getInfo().attributes().timeZone(), defaultTimeZone));
+        new RewriteOptions(
+            Objects.requireNonNullElse(content.getInfo().attributes().timeZone(), defaultTimeZone),
+            /* quarantinedTables= */ Set.of(),
+            /* omittedTables= */ Set.of(),
+            // No comparison would repair the reader's stored columns, so every table's are forced.
+            /* smallTables= */ analysis.keylessInsertCounts().keySet(),
+            /* hasHashScanBug= */ true);
     try {
       rewriter.rewriteTransaction(
           content::openCorrectedEvents, content.getCatalog(), analysis, options, sink);
@@ -79,7 +88,8 @@ final class TransactionExporter {
 
   private static void checkReproducible(LoggedTransaction transaction) throws SQLException {
     if (MarkerGtids.isUnreproducedMarker(transaction.getGtid())) {
-      throw createStopError(transaction, "follows the clone of a copy that differed");
+      throw createStopError(
+          transaction, "follows a quarantine during which a copy was cloned or restarted");
     }
     if (transaction.getInfo().attributes().divergenceRisk() == DivergenceRisk.TABLESPACE_IMPORT) {
       throw createStopError(transaction, "imports a tablespace");

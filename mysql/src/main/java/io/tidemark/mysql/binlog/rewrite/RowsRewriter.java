@@ -20,7 +20,7 @@ final class RowsRewriter implements AutoCloseable {
   private static final long MAX_LOADED_IMAGE_BYTES = 1 << 20;
 
   private final RewriteOptions options;
-  private final boolean isExport;
+  private final StreamTarget target;
   private final BinlogEventSink sink;
   private final StatementTracker statements;
   private final LargeValueCopier copier;
@@ -34,9 +34,9 @@ final class RowsRewriter implements AutoCloseable {
       Catalog catalog,
       TransactionAnalysis analysis,
       RewriteOptions options,
-      boolean isExport,
+      StreamTarget target,
       BinlogEventSink sink) {
-    this.isExport = isExport;
+    this.target = target;
 
     this.options = options;
     this.sink = sink;
@@ -95,7 +95,7 @@ final class RowsRewriter implements AutoCloseable {
             rows,
             statements.getTableDefinition(table),
             options.smallTables().contains(table),
-            isExport,
+            target == StreamTarget.CHANGE_CAPTURE,
             () -> new StatementBuilder(event, eventIndex, columns, tableMapBody, copier, sink));
     while (rows.nextRow(MAX_LOADED_IMAGE_BYTES)) {
       rewriteRow(rows, table, role, writer);
@@ -110,7 +110,7 @@ final class RowsRewriter implements AutoCloseable {
 
   /** An insert of a keyless row would duplicate it in a copy that needs no repair. */
   private boolean exportsEvents(RowCursor scratchRows) {
-    return isExport && scratchRows.getTableMap().schema().hasPrimaryKey();
+    return target != StreamTarget.NODE && scratchRows.getTableMap().schema().hasPrimaryKey();
   }
 
   private void rewriteRow(

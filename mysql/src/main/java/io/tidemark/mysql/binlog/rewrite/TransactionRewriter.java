@@ -23,29 +23,26 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionRewriter {
   private final TableMapCache tableMapCache = new TableMapCache();
   private final boolean splitsAllStatements;
-  private final boolean isExport;
+  private final StreamTarget target;
 
   /** Creates a rewriter that copies the rows events of ordinary transactions. */
   public TransactionRewriter() {
-    this(false, false);
+    this(false, StreamTarget.NODE);
   }
 
-  private TransactionRewriter(boolean splitsAllStatements, boolean isExport) {
-    this.isExport = isExport;
+  private TransactionRewriter(boolean splitsAllStatements, StreamTarget target) {
+    this.target = target;
     this.splitsAllStatements = splitsAllStatements;
   }
 
   /** Creates a rewriter that makes every rows event a statement with its own table map. */
   public static TransactionRewriter createSplittingStatements() {
-    return new TransactionRewriter(true, false);
+    return new TransactionRewriter(true, StreamTarget.NODE);
   }
 
-  /**
-   * Creates a rewriter for readers outside the cluster. Every row image has all columns, which
-   * change capture tools require, and a repair becomes the changes that consumers receive.
-   */
-  public static TransactionRewriter createExporting() {
-    return new TransactionRewriter(false, true);
+  /** Creates a rewriter whose events are for {@code target}. */
+  public static TransactionRewriter createFor(StreamTarget target) {
+    return new TransactionRewriter(false, target);
   }
 
   /** Analyzes one transaction, and closes {@code events}. */
@@ -78,8 +75,7 @@ public final class TransactionRewriter {
     try (BinlogEventReader events = source.get();
         RowsRewriter rows =
             rewritesRows
-                ? new RowsRewriter(
-                    source, tableMapCache, catalog, analysis, options, isExport, sink)
+                ? new RowsRewriter(source, tableMapCache, catalog, analysis, options, target, sink)
                 : null) {
       String timeZone = options.timeZone();
       long eventIndex = 0;
