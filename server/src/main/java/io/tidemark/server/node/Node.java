@@ -57,6 +57,7 @@ import io.tidemark.server.security.CertificateFiles;
 import io.tidemark.server.security.NodeTls;
 import io.tidemark.server.snapshot.SnapshotService;
 import io.tidemark.server.supervisor.BinlogRotator;
+import io.tidemark.server.supervisor.BinlogSyncer;
 import io.tidemark.server.supervisor.ClonePreemption;
 import io.tidemark.server.supervisor.MysqlDataDirectory;
 import io.tidemark.server.supervisor.RedoLogSyncer;
@@ -184,14 +185,7 @@ public final class Node implements AutoCloseable {
         .start();
     startClonePreemption(consensus, observers, mysql.getEndpoint());
     startTimer("binlog-purge", BINLOG_PURGE_INTERVAL, mysql::purgeBinlog);
-    var rotator =
-        new BinlogRotator(
-            mysql.getEndpoint(),
-            config.self().dataDirectory(),
-            watermarks,
-            settings.consensus().toLogSettings());
-    var syncer = new RedoLogSyncer(mysql.getEndpoint(), watermarks, rotator);
-    startTimer("mysql-sync", BinlogRotator.CHECK_INTERVAL, syncer::syncIfDue);
+    startMysqlSyncers(mysql.getEndpoint(), watermarks);
     LocalNodeControl control =
         new LocalNodeControl(
             admin, consensus, mysql, roles, repairs, flow, watermarks, servingState);
@@ -346,6 +340,16 @@ public final class Node implements AutoCloseable {
         settings.stream(),
         memory,
         registry);
+  }
+
+  private void startMysqlSyncers(MysqlEndpoint endpoint, Watermarks watermarks) {
+    Path directory = config.self().dataDirectory();
+    var rotator =
+        new BinlogRotator(endpoint, directory, watermarks, settings.consensus().toLogSettings());
+    var syncer = new RedoLogSyncer(endpoint, watermarks, rotator);
+    startTimer("mysql-sync", BinlogRotator.CHECK_INTERVAL, syncer::syncIfDue);
+    var binlogSyncer = new BinlogSyncer(directory, watermarks);
+    startTimer("binlog-sync", BinlogSyncer.INTERVAL, binlogSyncer::syncIfChanged);
   }
 
   private void startClonePreemption(
