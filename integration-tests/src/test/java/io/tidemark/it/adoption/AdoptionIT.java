@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -275,10 +276,11 @@ class AdoptionIT {
 
     try (StockMysql primary = startWithoutNode("s0-b");
         StockMysql replica = startWithoutNode("s0-a")) {
-      primary.execute(
-          "ALTER USER replicator IDENTIFIED BY 'Replica-secret-1'",
-          "GRANT REPLICATION SLAVE ON *.* TO replicator",
-          INSERT);
+      primary.execute("ALTER USER replicator IDENTIFIED BY 'Replica-secret-1'", INSERT);
+      restorePrivileges(primary);
+      String adminPrivileges =
+          "SELECT CONCAT(Super_priv, Reload_priv, WITH_GRANT_OPTION) FROM mysql.user JOIN mysql.global_grants USING (User, Host) WHERE User = 'admin' AND PRIV = 'BINLOG_ADMIN'";
+      assertThat(primary.queryValue(adminPrivileges)).isEqualTo("YYY");
       replica.execute(
           "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_SSL = 1,"
               + " SOURCE_AUTO_POSITION = 1, SOURCE_PORT = "
@@ -286,6 +288,20 @@ class AdoptionIT {
           "START REPLICA USER = 'replicator' PASSWORD = 'Replica-secret-1'",
           "DO WAIT_FOR_EXECUTED_GTID_SET('" + primary.queryValue("@@gtid_executed") + "', 30)");
       assertThat(replica.queryValue(COUNT)).isEqualTo(Integer.toString(orderCount + 2));
+    }
+  }
+
+  /** Runs the statements that the manual's query prints. */
+  private static void restorePrivileges(StockMysql server) throws Exception {
+    String manual = Files.readString(Launcher.PROJECT_DIRECTORY.resolve("docs/adoption.md"));
+    int start = manual.indexOf("SELECT CONCAT('GRANT '");
+    try (Connection connection = server.getEndpoint().openConnection();
+        Statement query = connection.createStatement();
+        ResultSet grants =
+            query.executeQuery(manual.substring(start, manual.indexOf(";\n", start)))) {
+      while (grants.next()) {
+        server.execute(grants.getString(1));
+      }
     }
   }
 

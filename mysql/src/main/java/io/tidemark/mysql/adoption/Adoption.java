@@ -208,6 +208,7 @@ public final class Adoption implements AutoCloseable {
         progress.accept("In the copy: " + sql);
         copy.execute(sql);
       }
+      ReservedPrivileges.recordRevocation(copy, grant);
     }
     // Replication has disabled the events that were created or altered since the clone.
     new ScheduledEvents(source.session()).enableEventsOn(staging.getEndpoint());

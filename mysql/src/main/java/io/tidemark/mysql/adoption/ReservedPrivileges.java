@@ -1,5 +1,7 @@
 package io.tidemark.mysql.adoption;
 
+import static io.tidemark.protocol.row.TableName.quoteIdentifier;
+
 import io.tidemark.mysql.control.MysqlAccounts;
 import java.sql.SQLException;
 import java.util.List;
@@ -38,25 +40,47 @@ final class ReservedPrivileges {
   private static final String FLUSH_PRIVILEGES =
       "FLUSH_OPTIMIZER_COSTS, FLUSH_PRIVILEGES, FLUSH_STATUS, FLUSH_TABLES, FLUSH_USER_RESOURCES";
 
-  /** The reserved privileges of one account or role, as SQL text. */
-  record Grant(String account, String privileges, boolean isCurrentUser) {
+  /** The reserved privileges of one account or role, with {@code privileges} as SQL text. */
+  record Grant(String user, String host, String privileges, boolean isCurrentUser) {
+    String account() {
+      return quoteIdentifier(user) + "@" + quoteIdentifier(host);
+    }
+
     /** The account keeps the harmless parts of RELOAD. */
     List<String> toRevokeStatements() {
-      String revoke = "REVOKE " + privileges + " ON *.* FROM " + account;
+      String revoke = "REVOKE " + privileges + " ON *.* FROM " + account();
       return privileges.contains("RELOAD")
-          ? List.of("GRANT " + FLUSH_PRIVILEGES + " ON *.* TO " + account, revoke)
+          ? List.of("GRANT " + FLUSH_PRIVILEGES + " ON *.* TO " + account(), revoke)
           : List.of(revoke);
     }
   }
 
   private ReservedPrivileges() {}
 
+  /**
+   * Stores the revoked privileges in the account's attributes, so that they reach every copy and
+   * backup, and a return to native replication can grant them again. {@code ALTER USER} would need
+   * the account's authentication plugin.
+   */
+  static void recordRevocation(SqlRunner server, Grant grant) throws SQLException {
+    server.execute(
+        """
+        UPDATE mysql.user SET User_attributes = JSON_MERGE_PATCH(COALESCE(User_attributes, '{}'),
+          JSON_OBJECT('metadata', JSON_OBJECT('tidemark_revoked', ?)))
+        WHERE User = ? AND Host = ?
+        """,
+        grant.privileges,
+        grant.user,
+        grant.host);
+  }
+
   static List<Grant> findGrants(SqlRunner server) throws SQLException {
     return server.execute(GRANTS_SQL, MysqlAccounts.NODE_USER, MysqlAccounts.CLONE_USER).stream()
         .map(
             row ->
                 new Grant(
-                    SqlRunner.quoteAccount(row),
+                    row.get("user"),
+                    row.get("host"),
                     row.get("privileges"),
                     row.get("is_current").equals("1")))
         .toList();

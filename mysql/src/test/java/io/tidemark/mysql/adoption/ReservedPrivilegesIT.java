@@ -14,7 +14,7 @@ class ReservedPrivilegesIT {
       mysql.execute("CREATE USER operator", "GRANT " + privileges + " ON *.* TO operator");
 
       assertThat(ReservedPrivileges.findGrants(new SqlRunner(mysql.getSession())))
-          .contains(new ReservedPrivileges.Grant("`operator`@`%`", privileges, false));
+          .contains(new ReservedPrivileges.Grant("operator", "%", privileges, false));
     }
   }
 }
