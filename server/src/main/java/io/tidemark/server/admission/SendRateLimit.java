@@ -10,7 +10,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * the queue has drained. The bottleneck was busy throughout, so the mean rate of that episode is
  * its capacity. From there the limit grows, slowly at first. A delay that this process's stalls
  * explain is no queue. One that stays at a quarter of the rate has another cause, and suspends the
- * limit. See journal/decisions/overload-control.md. It reads no clock. Not thread-safe.
+ * limit. A short one that ends late, as that of a batch job does, lowers the limit only while it
+ * lasts, unless it returns with the former rate. See journal/decisions/overload-control.md. It
+ * reads no clock. Not thread-safe.
  */
 final class SendRateLimit {
   static final long WINDOW_NS = MILLISECONDS.toNanos(100);
@@ -25,6 +27,9 @@ final class SendRateLimit {
 
   /** An episode of up to this many windows can be noise, and costs only the capacity fraction. */
   private static final int MAX_SHORT_EPISODE_WINDOWS = 3;
+
+  /** A delay that returns within this many windows after an episode depends on the rate. */
+  private static final int MAX_RELAPSE_WINDOWS = DelayTarget.MIN_QUEUE_WINDOWS;
 
   private static final int MAX_UNRESPONSIVE_WINDOWS = 15;
 
@@ -42,6 +47,11 @@ final class SendRateLimit {
   // An episode's mean is at least half of the capacity, and growth overshoots by several steps.
   private static final double MAX_CAUTIOUS_GROWTH = 0.03;
   private static final int CAUTIOUS_WINDOWS = 30;
+
+  // On a machine that stalls in so many consecutive windows, the rate of an episode is not the
+  // link's capacity. One garbage collection counts in two.
+  private static final long MIN_STALL_NS = MILLISECONDS.toNanos(10);
+  private static final int STARVED_WINDOWS = 5;
 
   /**
    * The measurements of {@link #WINDOW_NS}. A round trip can be {@link DelayTarget#NO_SAMPLE}.
@@ -73,9 +83,17 @@ final class SendRateLimit {
   private int nextSuspendedWindowCount = MIN_SUSPENDED_WINDOWS;
   private int unusedWindowCount;
   private int growthWindowCount;
+  private int stalledWindowCount;
+  private long windowNumber;
+  private long episodeEndWindowNumber = Integer.MIN_VALUE;
+
+  /** Whether this episode had a long queue, or began as soon as the last one had ended. */
+  private boolean isRateDependent;
 
   /** Records a window, and returns the limit in bytes per second. */
   double updateLimit(Window window) {
+    windowNumber++;
+    stalledWindowCount = window.stallNs() >= MIN_STALL_NS ? stalledWindowCount + 1 : 0;
     boolean hasCatchUp =
         episodeWindowCount > 0
             || suspendedWindowCount > 0
@@ -97,7 +115,7 @@ final class SendRateLimit {
       limit = ++unusedWindowCount < MAX_UNUSED_WINDOWS ? limit : UNLIMITED;
     } else if (delayedWindowCount == 0) {
       unusedWindowCount = 0;
-      limit *= 1 + growth;
+      limit *= 1 + (stalledWindowCount >= STARVED_WINDOWS ? MAX_GROWTH : growth);
       double maxGrowth = ++growthWindowCount < CAUTIOUS_WINDOWS ? MAX_CAUTIOUS_GROWTH : MAX_GROWTH;
       growth = Math.min(maxGrowth, growth * GROWTH_ACCELERATION);
     }
@@ -110,6 +128,7 @@ final class SendRateLimit {
       double measuredRate = Math.max(previousRate, window.sentRate());
       // Live traffic alone can exceed the limit.
       episodeStartRate = window.hasWaited() ? limit : Math.min(limit, measuredRate);
+      isRateDependent = windowNumber - episodeEndWindowNumber <= MAX_RELAPSE_WINDOWS + 1;
       episodeRateSum = 0;
       unresponsiveWindowCount = 0;
       unusedWindowCount = 0;
@@ -123,6 +142,7 @@ final class SendRateLimit {
     limit = clampRate(episodeStartRate * Math.max(MIN_EPISODE_FRACTION, fraction));
     boolean isQueueLong =
         Math.max(window.peerRoundTripNs(), window.consumerRoundTripNs()) >= LONG_QUEUE_NS;
+    isRateDependent |= isQueueLong;
     boolean isAtMinimum = fraction < MIN_EPISODE_FRACTION && window.sentRate() < 1.5 * limit;
     if (isAtMinimum
         && ((!isQueueLong && ++unresponsiveWindowCount >= MAX_UNRESPONSIVE_WINDOWS)
@@ -137,15 +157,19 @@ final class SendRateLimit {
   }
 
   private void finishEpisode(Window window) {
-    double meanRate = (episodeRateSum + window.sentRate()) / (episodeWindowCount + 1);
-    double capacity =
-        episodeWindowCount <= MAX_SHORT_EPISODE_WINDOWS
-            ? episodeStartRate
-            : Math.min(episodeStartRate, meanRate);
-    limit = clampRate(CAPACITY_FRACTION * capacity);
-    growth = INITIAL_GROWTH;
+    boolean isShort = episodeWindowCount <= MAX_SHORT_EPISODE_WINDOWS;
+    if (isShort || isRateDependent) {
+      double meanRate = (episodeRateSum + window.sentRate()) / (episodeWindowCount + 1);
+      double capacity = isShort ? episodeStartRate : Math.min(episodeStartRate, meanRate);
+      limit = clampRate(CAPACITY_FRACTION * capacity);
+      growth = INITIAL_GROWTH;
+      growthWindowCount = 0;
+    } else {
+      // A short queue on a link would have drained sooner, so the mean rate is not its capacity.
+      limit = clampRate(episodeStartRate);
+    }
     episodeWindowCount = 0;
-    growthWindowCount = 0;
+    episodeEndWindowNumber = windowNumber;
     nextSuspendedWindowCount = MIN_SUSPENDED_WINDOWS;
   }
 
