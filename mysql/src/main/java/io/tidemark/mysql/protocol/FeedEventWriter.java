@@ -43,9 +43,15 @@ final class FeedEventWriter implements BinlogEventSink {
   private byte[] fileName = {};
   private long offsetBytes;
   private int serverId = SourceSession.SERVER_ID;
+  private int checksumBytes = CHECKSUM_BYTES;
 
   FeedEventWriter(PacketWriter writer) {
     this.writer = writer;
+  }
+
+  /** Omits the checksum of the rotate event that precedes the first format description. */
+  void omitFirstChecksum() {
+    checksumBytes = 0;
   }
 
   /** Starts the first virtual file, or the next if the current is full. Between transactions. */
@@ -54,10 +60,11 @@ final class FeedEventWriter implements BinlogEventSink {
       return;
     }
     fileNumber++;
-    fileName = String.format(Locale.ROOT, "tidemark.%06d", fileNumber).getBytes(US_ASCII);
+    fileName = formatFileName(fileNumber).getBytes(US_ASCII);
     offsetBytes = FIRST_EVENT_OFFSET;
     ByteBuffer rotate = PacketWriter.allocatePayload(Long.BYTES + fileName.length);
     writeArtificialEvent(EventType.ROTATE, rotate.putLong(offsetBytes).put(fileName).array(), 0);
+    checksumBytes = CHECKSUM_BYTES;
     writeEvent(createHeader(EventType.FORMAT_DESCRIPTION), encodeFormatDescription());
   }
 
@@ -85,7 +92,7 @@ final class FeedEventWriter implements BinlogEventSink {
 
   @Override
   public void endEvent() throws IOException {
-    writer.writePayload(trailer.putInt(0, (int) crc.getValue()).array(), 0, CHECKSUM_BYTES);
+    writer.writePayload(trailer.putInt(0, (int) crc.getValue()).array(), 0, checksumBytes);
   }
 
   /** Writes an event that occupies no space in the virtual file. */
@@ -99,7 +106,7 @@ final class FeedEventWriter implements BinlogEventSink {
 
   private void beginPacket(byte[] originalHeader, int bodyLength, long endOffset)
       throws IOException {
-    int eventLength = HEADER_BYTES + bodyLength + CHECKSUM_BYTES;
+    int eventLength = HEADER_BYTES + bodyLength + checksumBytes;
     header
         .put(0, originalHeader)
         .putInt(BinlogEvent.SERVER_ID_OFFSET, serverId)
@@ -109,6 +116,10 @@ final class FeedEventWriter implements BinlogEventSink {
     writer.writePayload(EVENT_MARKER, 0, EVENT_MARKER.length);
     crc.reset();
     writeBody(header.array(), 0, HEADER_BYTES);
+  }
+
+  static String formatFileName(int number) {
+    return String.format(Locale.ROOT, "tidemark.%06d", number);
   }
 
   static byte[] createHeader(int type) {

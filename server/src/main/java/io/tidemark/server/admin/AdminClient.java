@@ -291,6 +291,7 @@ public final class AdminClient {
         node.zone(),
         !node.isObserver(),
         null,
+        null,
         null);
   }
 

@@ -23,19 +23,26 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionRewriter {
   private final TableMapCache tableMapCache = new TableMapCache();
   private final boolean splitsAllStatements;
+  private final StreamTarget target;
 
   /** Creates a rewriter that copies the rows events of ordinary transactions. */
   public TransactionRewriter() {
-    this(false);
+    this(false, StreamTarget.NODE);
   }
 
-  private TransactionRewriter(boolean splitsAllStatements) {
+  private TransactionRewriter(boolean splitsAllStatements, StreamTarget target) {
+    this.target = target;
     this.splitsAllStatements = splitsAllStatements;
   }
 
   /** Creates a rewriter that makes every rows event a statement with its own table map. */
   public static TransactionRewriter createSplittingStatements() {
-    return new TransactionRewriter(true);
+    return new TransactionRewriter(true, StreamTarget.NODE);
+  }
+
+  /** Creates a rewriter whose events are for {@code target}. */
+  public static TransactionRewriter createFor(StreamTarget target) {
+    return new TransactionRewriter(false, target);
   }
 
   /** Analyzes one transaction, and closes {@code events}. */
@@ -68,7 +75,7 @@ public final class TransactionRewriter {
     try (BinlogEventReader events = source.get();
         RowsRewriter rows =
             rewritesRows
-                ? new RowsRewriter(source, tableMapCache, catalog, analysis, options, sink)
+                ? new RowsRewriter(source, tableMapCache, catalog, analysis, options, target, sink)
                 : null) {
       String timeZone = options.timeZone();
       long eventIndex = 0;
