@@ -97,7 +97,9 @@ class NewHistoryIT {
     cluster.waitUntil(
         "s0-c has the order", () -> cluster.getStatus("s0-c").durablePosition() == kept.position());
     cluster.stopNode("s0-c");
-    insertOrder(0); // The fork's marker takes this position.
+    long firstLostId = insertOrder(0); // The fork's marker takes this position.
+    Token firstLost = cluster.getCommitToken(client, 0);
+    assertThat(firstLost.position()).isEqualTo(kept.position() + 1);
     long lostId = insertOrder(0);
     Token lost = cluster.getCommitToken(client, 0);
     assertThat(gatewayClient.readRow(lost, TABLE, Key.of(lostId))).isNotNull();
@@ -122,9 +124,12 @@ class NewHistoryIT {
 
     for (TidemarkClient reader : List.of(client, gatewayClient)) {
       assertThat(reader.readRow(reused, TABLE, Key.of(lostId))).isNull();
-      assertInvalidToken(() -> reader.readRow(lost, TABLE, Key.of(lostId)));
-      assertInvalidToken(() -> reader.waitForToken(lost));
-      assertInvalidToken(() -> readEvents(reader, lost, 1));
+      assertThat(reader.readRow(reused, TABLE, Key.of(firstLostId))).isNull();
+      for (Token token : List.of(firstLost, lost)) {
+        assertInvalidToken(() -> reader.readRow(token, TABLE, Key.of(lostId)));
+        assertInvalidToken(() -> reader.waitForToken(token));
+        assertInvalidToken(() -> readEvents(reader, token, 1));
+      }
       ReadResult result = reader.read(kept, TableName.parse(TABLE), List.of(Key.of(keptId)));
       assertThat(result.getFirstRow()).isNotNull();
       assertThat(reader.readRow(result.token(), TABLE, Key.of(newId))).isNotNull();
@@ -136,8 +141,10 @@ class NewHistoryIT {
     }
     for (String nodeId : List.of("s0-a", "s0-c", "s1-a")) {
       String body = "{\"token\": \"%s\", \"table\": \"shop.orders\", \"keys\": [{\"id\": 1}]}";
-      assertThat(cluster.postJson(nodeId, "/v1/read", body.formatted(lost)).body())
-          .contains("INVALID_TOKEN");
+      for (Token token : List.of(firstLost, lost)) {
+        assertThat(cluster.postJson(nodeId, "/v1/read", body.formatted(token)).body())
+            .contains("INVALID_TOKEN");
+      }
       assertThat(cluster.postJson(nodeId, "/v1/read", body.formatted(kept)).statusCode())
           .isEqualTo(200);
     }
