@@ -4,7 +4,7 @@ import java.util.regex.Pattern;
 
 /**
  * The statements that a binlog address treats specially. This is no access control: MySQL runs any
- * other spelling with the reader's privileges, which allow neither locks nor binlog statements.
+ * other spelling with the reader's privileges, which allow no LOCK, FLUSH or binlog statement.
  */
 enum StatementKind {
   BINLOG_STATUS("SHOW (BINARY LOG|MASTER) STATUS"),
@@ -18,7 +18,8 @@ enum StatementKind {
   LOCK("FLUSH (LOCAL |NO_WRITE_TO_BINLOG )?TABLES WITH READ LOCK"),
   UNLOCK("UNLOCK TABLES"),
   TRANSACTION_CONTROL("BEGIN|COMMIT|ROLLBACK|(START|SET) TRANSACTION.*"),
-  TABLE_READ("(\\(|SELECT\\b|WITH\\b).*\\bFROM\\b(?! `?INFORMATION_SCHEMA\\b).*|TABLE\\b.*"),
+  /** Matches after any prefix, so that an unrecognized comment cannot hide the query. */
+  TABLE_READ("(?!SHOW\\b).*\\bFROM\\b(?! `?INFORMATION_SCHEMA\\b).*|TABLE\\b.*"),
   OTHER(".*");
 
   /** Whitespace, comments, and the delimiters of versioned comments, whose content counts. */

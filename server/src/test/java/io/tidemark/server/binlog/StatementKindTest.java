@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatementKindTest {
   @ParameterizedTest
@@ -22,10 +23,18 @@ class StatementKindTest {
           ROLLBACK TO SAVEPOINT sp                               | OTHER
           SELECT /*!40001 SQL_NO_CACHE */ * FROM `orders`        | TABLE_READ
           SELECT schema_name FROM information_schema.schemata    | OTHER
+          SHOW FULL TABLES FROM shop                             | OTHER
           SELECT UNIX_TIMESTAMP()                                | OTHER
           """)
   void classifiesTheSpellingsOfTools(String sql, StatementKind expected) {
     assertThat(StatementKind.classifyStatement(sql)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-- report\n", "# report\n", "/** report */ ", "/* 2 * 3 */ "})
+  void classifiesAQueryAfterAnyCommentAsATableRead(String comment) {
+    assertThat(StatementKind.classifyStatement(comment + "SELECT id FROM orders"))
+        .isEqualTo(StatementKind.TABLE_READ);
   }
 
   @Test
