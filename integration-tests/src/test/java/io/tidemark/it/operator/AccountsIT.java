@@ -287,8 +287,8 @@ class AccountsIT {
   @Test
   void rejectsInvalidCommands() throws Exception {
     assertThat(runCreate("o'neil", "reader", "invalid").stderr()).contains("account name");
-    assertThat(runCreate("other", "replication", "invalid").stderr())
-        .contains("[reader, writer, admin]");
+    assertThat(runCreate("other", "owner", "invalid").stderr())
+        .contains("[reader, writer, admin, replication]");
     assertThat(runCreate("reports", "writer", "invalid").stderr()).contains("exists on shard 0");
     assertThat(runCreate("other", "reader", "reports").stderr()).contains("already exists");
     assertThat(cluster.runCommand("accounts", "drop", "other").exitStatus()).isEqualTo(1);
