@@ -25,8 +25,11 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [Compact frames](decisions/compact-frames.md)
 - [The cost of a read-back on gateways and consumers](decisions/hot-path.md)
 - [Row filters and column selection](decisions/selections.md)
+- [Column lists on API keys](decisions/column-lists.md)
+- [Current tokens](decisions/current-tokens.md)
 - [Choosing a replica, and hedged reads](decisions/client-routing.md)
 - [Gateway pools](decisions/gateway-pools.md)
+- [The fan-out on starved machines](decisions/starved-fan-out.md)
 - [Routing by measured delay](decisions/routing-by-delay.md)
 - [Commit stalls](decisions/commit-stalls.md)
 - [Comparing and repairing copies](decisions/compare-and-repair.md)

@@ -107,6 +107,11 @@ public abstract sealed class TidemarkClient implements AutoCloseable
     return ClientTopology.EMPTY;
   }
 
+  /** Returns the state for a health check, without blocking. */
+  public ClientState getState() {
+    return new ClientState(false, List.of(), 0, 0);
+  }
+
   /** Returns the bytes that this client has exchanged with nodes and gateways. */
   public ClientTraffic getTraffic() {
     return new ClientTraffic(0, 0);
@@ -261,6 +266,17 @@ public abstract sealed class TidemarkClient implements AutoCloseable
   /** Calls {@link #waitForGtidAsync} with the default timeout and waits for the result. */
   public VisiblePosition waitForGtid(int shard, String gtid) throws InterruptedException {
     return awaitResult(waitForGtidAsync(shard, gtid, requestTimeout));
+  }
+
+  /**
+   * Yields a token that covers every write to {@code shard} that was acknowledged before this call.
+   * The shard's leader confirms it with a quorum, so the request waits through a failover.
+   */
+  public abstract CompletableFuture<Token> getCurrentTokenAsync(int shard, Duration timeout);
+
+  /** Calls {@link #getCurrentTokenAsync} with the default timeout and waits for the result. */
+  public Token getCurrentToken(int shard) throws InterruptedException {
+    return awaitResult(getCurrentTokenAsync(shard, requestTimeout));
   }
 
   /**
