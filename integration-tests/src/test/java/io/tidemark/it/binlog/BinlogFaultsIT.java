@@ -1,5 +1,6 @@
 package io.tidemark.it.binlog;
 
+import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
+import io.tidemark.server.repair.UnreproducedReporter;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases in which a binlog address must refuse or stop a reader. */
 @Tag("long")
@@ -152,6 +155,16 @@ class BinlogFaultsIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A restarted replica has lost the first position of its quarantine",
+      withExceptions = AssertionError.class)
+  void restartOfAQuarantinedReplicaStopsNoReader() throws Exception {
+    GtidSet start = runSetup(this::restartQuarantinedReplica);
+
+    assertThat(readers.runMysqlbinlog("s0-a", start).stderr()).doesNotContain("may not reproduce");
+  }
+
+  @Test
   void enforcesRetentionTheConnectionLimitAndDroppedAccounts() throws Exception {
     startCluster(
         TestCluster.builder()
@@ -183,6 +196,29 @@ class BinlogFaultsIT {
           "the stream has ended",
           () -> cluster.readMetric("s0-b", "tidemark_binlog_connections") == 0);
     }
+  }
+
+  /** Returns the GTIDs from before the quarantine, once that has been repaired. */
+  private GtidSet restartQuarantinedReplica() throws Exception {
+    startCluster(TestCluster.builder());
+    GtidSet start = readers.getPrimaryGtidSet();
+    String replicaId = cluster.getReplicas(0).get(0).id();
+    try (Connection connection = cluster.openPrimaryConnection(0);
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET div_precision_increment = 20");
+      statement.execute("ALTER TABLE shop.notes ADD share DECIMAL(30, 20) DEFAULT (1 / 3)");
+      statement.execute("BEGIN");
+      statement.execute("SELECT * FROM shop.notes FOR UPDATE"); // Delays the repair.
+      cluster.waitUntil(
+          "the replica has a quarantined table",
+          () -> !cluster.getStatus(replicaId).quarantinedTables().isEmpty());
+      cluster.stopNode(replicaId);
+      cluster.startNode(replicaId);
+    }
+    new RepairCluster(cluster).waitUntilEqual();
+    // The replica's record and the primary's marker each take one interval.
+    Thread.sleep(UnreproducedReporter.CHECK_INTERVAL.multipliedBy(5).toMillis());
+    return start;
   }
 
   private Void insertItems(AtomicBoolean isWriting) throws Exception {
