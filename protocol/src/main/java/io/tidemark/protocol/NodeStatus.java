@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone the zone of its machine, if the cluster has zones
  * @param isVoter false for an observer
  * @param version its Tidemark release; commit e2265c8d omits it and {@code mysqlVersion}
+ * @param binlogAddress where replicas and change capture tools read the committed log
  */
 public record NodeStatus(
     String id,
@@ -41,7 +42,8 @@ public record NodeStatus(
     @Nullable String zone,
     Boolean isVoter,
     @Nullable String version,
-    @Nullable String mysqlVersion) {
+    @Nullable String mysqlVersion,
+    @Nullable String binlogAddress) {
   /** Fills in the fields that a node of an earlier release omits. */
   public NodeStatus {
     quarantinedTables = quarantinedTables == null ? List.of() : List.copyOf(quarantinedTables);
@@ -79,6 +81,7 @@ public record NodeStatus(
         zone,
         isVoter,
         version,
-        mysqlVersion);
+        mysqlVersion,
+        binlogAddress);
   }
 }

@@ -56,7 +56,7 @@ final class ClusterInitCommand extends BaseCommand {
       paramLabel = "PORT",
       defaultValue = "7101",
       description =
-          "The HTTP port; the binary, Raft and feed ports follow it. Default: ${DEFAULT-VALUE}.")
+          "The HTTP port; the binary, Raft, feed and binlog ports follow it. Default: ${DEFAULT-VALUE}.")
   private int httpPort;
 
   @Option(
@@ -137,7 +137,8 @@ final class ClusterInitCommand extends BaseCommand {
   }
 
   private List<NodeSpec> createNodes(List<Machine> hosts) {
-    Ports ports = new Ports(mysqlPort, httpPort, httpPort + 1, httpPort + 2, httpPort + 3);
+    Ports ports =
+        new Ports(mysqlPort, httpPort, httpPort + 1, httpPort + 2, httpPort + 3, httpPort + 4);
     checkUsage(
         Collections.frequency(ports.toList(), mysqlPort) == 1,
         "--mysql-port and --http-port both assign port " + mysqlPort);

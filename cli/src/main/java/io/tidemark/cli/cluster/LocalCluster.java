@@ -318,7 +318,8 @@ public final class LocalCluster implements AutoCloseable {
         status.zone(),
         status.isVoter(),
         status.version(),
-        status.mysqlVersion());
+        status.mysqlVersion(),
+        config.getNode(status.id()).getBinlogAddress().toString());
   }
 
   /** Returns the process of the node's MySQL server. A primary also has watchdog processes. */

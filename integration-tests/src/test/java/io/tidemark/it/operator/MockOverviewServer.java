@@ -83,7 +83,8 @@ final class MockOverviewServer implements AutoCloseable {
             "eu-west-1a",
             /* isVoter= */ true,
             "0.1.0-202701101230-ge2265c8d",
-            "9.3.0");
+            "9.3.0",
+            null);
     var metrics =
         Map.of(
             "disk_free_bytes",

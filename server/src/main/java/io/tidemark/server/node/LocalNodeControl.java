@@ -62,7 +62,8 @@ record LocalNodeControl(
         self.zone(),
         consensus.isVoter(),
         BuildVersion.getVersion(),
-        Objects.toString(consensus.getLocalState().getState().mysqlVersion(), null));
+        Objects.toString(consensus.getLocalState().getState().mysqlVersion(), null),
+        self.getBinlogAddress().toString());
   }
 
   @Override
