@@ -248,7 +248,9 @@ class CredentialRotationIT {
                 Path.of("target/leaderless-gateway.log"),
                 "--http-port=" + httpPort));
     List<NodeStatus> replicas = cluster.getReplicas(0);
-    List<String> urls = List.of(replicas.get(0).httpUrl(), "http://127.0.0.1:" + httpPort);
+    String gatewayUrl = "http://127.0.0.1:" + httpPort;
+    List<String> urls =
+        List.of(replicas.get(0).httpUrl() + "/v1/status", gatewayUrl + "/v1/gateway");
     try {
       waitForHttpStatus(urls, key, 200);
       String primaryId = cluster.waitForPrimary(0).id();
@@ -256,6 +258,8 @@ class CredentialRotationIT {
       cluster.killNode(primaryId);
 
       waitForHttpStatus(urls, key, 503);
+      waitForHttpStatus(
+          List.of(replicas.get(0).httpUrl() + "/metrics", gatewayUrl + "/metrics"), key, 200);
       waitForHttpStatus(urls, cluster.getClientConfig().apiKey(), 200);
 
       cluster.start();
@@ -270,8 +274,7 @@ class CredentialRotationIT {
   private static void waitForHttpStatus(List<String> urls, String key, int expectedStatus) {
     for (String url : urls) {
       HttpRequest.Builder request =
-          HttpRequest.newBuilder(URI.create(url + "/metrics"))
-              .header("Authorization", "Bearer " + key);
+          HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer " + key);
       Awaitility.await(url)
           .atMost(TestCluster.TIMEOUT)
           .ignoreExceptionsInstanceOf(IOException.class)

@@ -234,7 +234,7 @@ function signOut() {
   isServingNodeLost = false;
   getInput("tail-table").value = "";
   clearElements("#summary, #shards, #nodes, #comparison, #lost-node, figure > div");
-  clearElements("#gateways, #groups");
+  clearElements("#machines, #gateways, #groups");
   showError("");
 }
 
