@@ -191,3 +191,40 @@ The layout of the previous set, with 4 cores for writers. One run each, in this 
 ## Full size with faster handovers
 
 **Question.** Does the tail of 48 shards, which has three times as many starved machines, come within twice the floor too? Does a lost zone recover when two nodes can hand over, and do the replicas carry 300 consumers again?
+
+9de9c227 on the same 427 machines as before, but with 4 cores for writers. [docs/sizing.md](../../docs/sizing.md#48-shards) has the command and the counts.
+The runs were in this order: gateways, the floor, direct, the lost zone, 1.5 times the peak, and key skew 0.99. The model's gateway and direct patterns did not run.
+
+**The target is narrowly missed: 116 ms is 2.3 times the floor,** against 11 times before. The hosts were quieter too: they withheld 0.2 cores of the median node instead of 0.45, and the floor was 51 instead of 67.
+The previous build did not run on these machines, so the changes' share of the gain is not isolated.
+
+| From the scheduled commit to | Floor | Through gateways | p99 by shard: median, 90%, last | p99 by consumer machine: median, 90%, last |
+| --- | --- | --- | --- | --- |
+| The acknowledgment | 4.3 / 47 | 8.6 / 78 | 31, 194, 1,130 | |
+| The event | 6.5 / 45 | 16 / 98 | 51, 199, 1,139 | 92, 100, 217 |
+| The verified read-back | 8.8 / 51 | **19 / 116** | 78, 205, 1,147 | 97, 117, 291 |
+
+| Median machine | Cores: Java, MySQL, kernel and tunnel, idle | Withheld by the host (highest) | Disk busy | MB/s out | Packets/s | Round trip |
+| --- | --- | --- | --- | --- | --- | --- |
+| First primary | 0.7, 0.7, 0.7, 1.5 | 0.2 (2.1) | 41% | 4 | 9,500 | 2.3 / 20 |
+| Other node | 0.7, 0.3, 0.7, 2.0 | 0.2 (2.1) | 37% | 10 | 10,400 | 2.3 / 21 |
+| Gateway | 1.0, none, 0.9, 1.6 | 0.3 (2.7) | 0 | 72 | 13,600 | 2.5 / 25 |
+| Two consumers | 0.8, none, 0.5, 4.3 | 0.2 (3.2) | 0 | 51 in | 4,900 | 2.2 / 23 |
+
+| Last | Why |
+| --- | --- |
+| Shard 42, at 1.1 s | Its primary ran 30% of the time. From the request to the new primary took 1.2 s. It was one of 3 handovers in the 2 minutes, against 19 |
+| Shard 8, at 0.5 s | Two of its machines lost 0.7 and 1.4 cores |
+| The slowest consumer machines, at 220 to 290 ms | They lost 1.0 to 3.0 of their 6 cores |
+
+- **Direct had 34 / 253,** against 54 / 12,124, with no read on a primary. It ran before the outage this time. The target was the direct model's p99, which was 115 on other hosts.
+- **The lost zone still misses its target.** Most shards recovered within 12 s, but two built backlogs of 6 s until the zone returned. Each had a healthy machine and one that lost about 2 cores and had under 0.5 idle. Flow control delayed commits by 0.17 s per second, summed over the fleet, against 1.1.
+  For 45 s after they drained, commit p99 was mostly 22 to 40 ms, and read-back p99 mostly 130 to 250, against 90 before the fault.
+- **1.5 times the peak was sustained, at 23 / 508.** Its target was 100. The median shard's commit p99 was 33, but its event p99 121, so the fan-out has a share here that it lacks at the peak.
+- **Key skew 0.99 is beyond these machines.** The busiest row allows a commit 11.6 ms, and the median took 9. At least three shards with starved machines fell behind without bound.
+
+**What stands in the way, in order:**
+1. The fan-out adds 47 ms to the median shard's p99, where the floor adds about 4. The floor has one reader and no gateway, and each of the three further crossings meets withheld cores.
+2. A starved machine that a quorum cannot avoid. No variant of the commit path raised its rate ([starved-commits.md](starved-commits.md)).
+3. A handover's pause, most of which is the writers' TLS handshakes ([switchover-pause.md](switchover-pause.md)).
+4. For `mixed`, consumers that are behind a gateway's memory ([starved-fan-out.md](starved-fan-out.md)).
