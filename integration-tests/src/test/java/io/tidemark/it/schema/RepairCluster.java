@@ -10,6 +10,7 @@ import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.control.MysqlEndpoint;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ComparisonStatus;
+import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.NodeStatus;
 import io.tidemark.protocol.Operation;
@@ -168,9 +169,11 @@ public record RepairCluster(TestCluster cluster) {
             client.subscribe(SubscriptionRequest.builder().from(start).build())) {
       Token end = cluster.getCommitToken(client, 0);
       ShardMirror mirror = new ShardMirror(client);
-      for (long position = 0; position < end.position(); ) {
-        for (ChangeEvent event : subscription.poll(TestCluster.TIMEOUT)) {
-          position = event.token().position();
+      // The last transaction can be a marker without events, which only a heartbeat passes.
+      for (Token delivered = start; end.isAfter(delivered); ) {
+        EventBatch batch = Objects.requireNonNull(subscription.pollBatch(TestCluster.TIMEOUT));
+        delivered = batch.resumeToken();
+        for (ChangeEvent event : batch.events()) {
           if (event.operation() != Operation.DDL) {
             mirror.applyEvent(event);
           }
