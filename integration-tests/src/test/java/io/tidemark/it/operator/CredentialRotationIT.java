@@ -258,14 +258,17 @@ class CredentialRotationIT {
       cluster.killNode(primaryId);
 
       waitForHttpStatus(urls, key, 503);
-      waitForHttpStatus(
-          List.of(replicas.get(0).httpUrl() + "/metrics", gatewayUrl + "/metrics"), key, 200);
+      List<String> metricsUrls =
+          List.of(replicas.get(0).httpUrl() + "/metrics", gatewayUrl + "/metrics");
+      waitForHttpStatus(metricsUrls, key, 200);
+      waitForHttpStatus(metricsUrls, cluster.getClientConfig().apiKey(), 200);
       waitForHttpStatus(urls, cluster.getClientConfig().apiKey(), 200);
 
       cluster.start();
       waitForHttpStatus(urls, key, 200);
       cluster.runCommand("keys", "revoke", "search").assertSuccess();
       waitForHttpStatus(urls, key, 401);
+      waitForHttpStatus(metricsUrls, key, 401);
     } finally {
       gateway.destroyForcibly();
     }

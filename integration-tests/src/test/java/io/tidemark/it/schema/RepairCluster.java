@@ -1,5 +1,7 @@
 package io.tidemark.it.schema;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.cli.Main;
 import io.tidemark.cli.support.StatusReport;
 import io.tidemark.client.Subscription;
@@ -169,16 +171,20 @@ public record RepairCluster(TestCluster cluster) {
             client.subscribe(SubscriptionRequest.builder().from(start).build())) {
       Token end = cluster.getCommitToken(client, 0);
       ShardMirror mirror = new ShardMirror(client);
+      String lastDdl = null;
       // The last transaction can be a marker without events, which only a heartbeat passes.
       for (Token delivered = start; end.isAfter(delivered); ) {
         EventBatch batch = Objects.requireNonNull(subscription.pollBatch(TestCluster.TIMEOUT));
         delivered = batch.resumeToken();
         for (ChangeEvent event : batch.events()) {
-          if (event.operation() != Operation.DDL) {
+          if (event.operation() == Operation.DDL) {
+            lastDdl = event.ddl();
+          } else {
             mirror.applyEvent(event);
           }
         }
       }
+      assertThat(lastDdl).contains("DROP DATABASE end_marker");
       for (NodeStatus node : cluster.getStatuses()) {
         new CopyVerifier(cluster, node, end).assertEqualTo(mirror);
       }
