@@ -93,7 +93,7 @@ class SchemaVarietyIT {
             "INSERT INTO mixed.labels VALUES (1, 1)",
             "SET NAMES latin1",
             "CREATE TABLE mixed.copy SELECT * FROM mixed.labels"));
-    try (Subscription subscription = subscribeFrom(StartPosition.latest())) {
+    try (Subscription subscription = subscribeAfterLastCommit()) {
       createEndMarkerTable();
       cluster.executeSql(0, definitions.toArray(String[]::new));
       assertCopiesEqualMirror(consumeToEnd(subscription));
@@ -108,7 +108,7 @@ class SchemaVarietyIT {
     RandomValues random = new RandomValues(2);
     Path dataFile = Files.writeString(directory.resolve("rows.tsv"), "1\ta\n2\t\\N\n3\tc\n");
     Path dumpFile = directory.resolve("dump.sql");
-    try (Subscription subscription = subscribeFrom(StartPosition.latest())) {
+    try (Subscription subscription = subscribeAfterLastCommit()) {
       createEndMarkerTable();
       cluster.executeSql(0, "CREATE DATABASE mixed", "CREATE DATABASE sales");
       for (int index = 0; index < 8; index++) {
@@ -298,6 +298,11 @@ class SchemaVarietyIT {
 
   private static void createEndMarkerTable() throws Exception {
     cluster.executeSql(0, "CREATE DATABASE finished", "CREATE TABLE finished.markers (id SERIAL)");
+  }
+
+  /** A copy's event gate trails the acknowledgments, so {@code latest} can precede a commit. */
+  private static Subscription subscribeAfterLastCommit() throws Exception {
+    return subscribeFrom(StartPosition.after(cluster.getCommitToken(client, 0)));
   }
 
   /** The minimal buffer keeps the server's scan from running ahead of the consumer. */
