@@ -1,4 +1,4 @@
-"""B3, B5 (known bug 1): a copy that replays the log becomes primary beside two quarantined
+"""B3, B5: a copy that replays the log becomes primary beside two quarantined
 copies.
 
 Trigger: the replicas differ from the primary for a reason that the log does not show, `check`

@@ -1,4 +1,4 @@
-"""M8, M9 (bug 25): the expiry metric still misses two authorities that expire first.
+"""M8, M9: the expiry metric still misses two authorities that expire first.
 
 Triggers, both with an own authority and a node certificate of 365 days: - default: ca.pem has
 the issuing intermediate and its root, which expires in 2 days. - --same-name: the issuing root

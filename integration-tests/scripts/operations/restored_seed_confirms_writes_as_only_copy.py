@@ -1,6 +1,6 @@
 """B1, W5: after `restore`, the loss of the seed's disk alone loses acknowledged writes.
 
-Trigger: `restore` as in docs/adoption.md, then the start of the three nodes. The seed confirms
+Trigger: `restore` as in docs/backup.md, then the start of the three nodes. The seed confirms
 writes while both peers still clone it, and loses its disk before the first clone completes.
 storage.clone_bytes_per_second is 1MiB here, so that a small database clones for a minute; at
 the default rate, docs/sizing.md gives 85 minutes for 500 GiB. `adopt` starts a shard in the
