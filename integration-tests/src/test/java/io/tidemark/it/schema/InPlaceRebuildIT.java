@@ -99,6 +99,30 @@ class InPlaceRebuildIT {
   }
 
   @Test
+  void cascadeThatFailsOnALostRowKeepsThatRow() throws Exception {
+    cluster.executeSql(
+        0,
+        "USE shop",
+        "CREATE TABLE items (id INT KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)",
+        "CREATE TABLE coupons (id INT KEY, FOREIGN KEY (id) REFERENCES orders (id))",
+        "INSERT INTO coupons VALUES (1)");
+    shard.damagePrimary("DELETE FROM shop.coupons");
+
+    // The lock makes the cascade precede the first comparison.
+    cluster.executeSql(
+        0,
+        "LOCK TABLES shop.coupons WRITE, shop.orders WRITE",
+        "ALTER TABLE shop.coupons FORCE, ALGORITHM = INPLACE",
+        "DELETE FROM shop.orders WHERE id = 1",
+        "UNLOCK TABLES");
+
+    shard.waitUntilUndecided("shop.coupons");
+    for (NodeStatus replica : cluster.getReplicas(0)) {
+      assertThat(cluster.queryRows(replica, "SELECT id FROM shop.coupons")).containsExactly("1");
+    }
+  }
+
+  @Test
   void rowNumbersAreRepairedWithoutAnOperator() throws Exception {
     createPaymentsInReverseCommitOrder();
 
