@@ -40,6 +40,7 @@ import picocli.CommandLine.Option;
 public final class ReplaceNodeCommand extends BaseCommand {
   private static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(30);
 
   @Mixin private ClientConfigOption clientConfig;
 
@@ -58,7 +59,8 @@ public final class ReplaceNodeCommand extends BaseCommand {
 
   @Option(
       names = "--accept-data-loss",
-      description = "Replace a lost machine even if it had the only copy of quarantined tables.")
+      description =
+          "Replace a lost machine even if it may have the only copy of acknowledged writes.")
   private boolean acceptsDataLoss;
 
   @Override
@@ -113,19 +115,19 @@ public final class ReplaceNodeCommand extends BaseCommand {
       throws IOException, InterruptedException {
     directory.checkReplacement(replacement);
     checkPeers(client, previous.shard());
-    checkQuarantine(client, previous.shard());
+    checkDataLoss(client, previous.shard());
     if (client.fetchStatus(nodeId).role() == NodeRole.PRIMARY) {
       new PrimaryHandover(client, nodeId, this::printProgress).movePrimaryRole(CATCH_UP_TIMEOUT);
     }
     if (directory.hasBundles()) {
-      checkQuarantine(client, previous.shard());
+      checkDataLoss(client, previous.shard());
       List<String> uninformedPeerIds = fencePreviousMachine(client, replacement);
       directory.replaceNode(replacement);
       printInstructions(directory, replacement, uninformedPeerIds);
     } else {
       LocalCluster cluster = LocalCluster.open(directory.path());
       cluster.stopNode(nodeId);
-      checkQuarantine(client, previous.shard());
+      checkDataLoss(client, previous.shard());
       fencePreviousMachine(client, replacement);
       directory.replaceNode(replacement);
       startWithEmptyDirectory(cluster, previous);
@@ -187,11 +189,41 @@ public final class ReplaceNodeCommand extends BaseCommand {
         .anyMatch(status -> status.id().equals(nodeId) && status.role() == NodeRole.DOWN);
   }
 
-  /** The peers reject a replaced node, so its copy of their quarantined tables could not return. */
-  private void checkQuarantine(AdminClient client, int shard) throws InterruptedException {
-    List<NodeStatus> statuses = client.fetchStatuses(shard);
-    if (QuarantineCheck.mayBeOnlyExactCopy(statuses, nodeId)
-        && !(acceptsDataLoss && isNodeDown(statuses))) {
+  /** The peers reject a replaced node, so a write that only its disk has could not return. */
+  private void checkDataLoss(AdminClient client, int shard)
+      throws IOException, InterruptedException {
+    if (acceptsDataLoss && isNodeDown(client.fetchStatuses(shard))) {
+      return;
+    }
+    Polling.Condition isReplaceable =
+        () -> {
+          List<NodeStatus> statuses = client.fetchStatuses(shard);
+          checkQuarantine(statuses);
+          return havePeersCompleteLogs(statuses);
+        };
+    if (!Polling.waitUntil(FAILOVER_TIMEOUT, isReplaceable)) {
+      throw new CommandException(
+          "node "
+              + nodeId
+              + " may have the only copy of acknowledged writes, unless both peers serve and the"
+              + " shard has a primary. Start it or its peers, and wait for that. If it is lost for"
+              + " good and the peers cannot recover without it, pass --accept-data-loss:\n"
+              + StatusReport.formatTable(client.fetchStatuses(shard)));
+    }
+  }
+
+  /**
+   * A peer that does not serve may have lost log entries, and the replacement's recovery then forks
+   * the log. Without a primary, a peer that serves can be the previous machine of a moved voter.
+   */
+  private boolean havePeersCompleteLogs(List<NodeStatus> statuses) {
+    return statuses.stream().anyMatch(status -> status.role() == NodeRole.PRIMARY)
+        && statuses.stream()
+            .allMatch(status -> status.id().equals(nodeId) || status.role().isServing());
+  }
+
+  private void checkQuarantine(List<NodeStatus> statuses) {
+    if (QuarantineCheck.mayBeOnlyExactCopy(statuses, nodeId)) {
       throw new CommandException(
           "node "
               + nodeId

@@ -18,10 +18,9 @@ public record CascadeSpread(
 
   /** Marks the tables that a cascade reaches from or through a marked table. */
   public void markDescendants() {
-    for (TableName table : analysis.cascadeTables()) {
-      spreadFinding(table);
-    }
-    for (TableName table : findChangedTables()) {
+    Set<TableName> changedTables = findChangedTables();
+    changedTables.forEach(this::spreadFinding);
+    for (TableName table : changedTables) {
       if (quarantine.findMark(table) != null) {
         quarantine.spreadMark(table, findReachedTables(table), position);
       }
@@ -41,26 +40,37 @@ public record CascadeSpread(
   }
 
   /**
-   * A cascade can also move a differing row to another key. Marks without a known cause are
-   * compared one table at a time, so each cascade is a new cause for their targets.
+   * If the primary may be the wrong copy of {@code table}, that also holds for the targets. A
+   * cascade can also move a differing row to another key. Marks without a known cause are compared
+   * one table at a time, so each cascade is a new cause for their targets.
    */
   private void spreadFinding(TableName table) {
     QuarantineMark mark = findUnsettledMark(table);
     if (mark == null) {
       return;
     }
-    quarantine.widenMark(table, position);
-    Set<TableName> targets = findReachedTables(table);
-    // The tables of a cycle would renew each other's marks for as long as cascades occur.
-    targets.removeIf(
-        target ->
-            findUnsettledMark(target) != null
-                && catalog.findCascadeTargets(Set.of(target)).contains(table));
+    if (analysis.cascadeTables().contains(table)) {
+      quarantine.widenMark(table, position);
+    }
     for (QuarantineReason reason : mark.reasons()) {
-      if (!reason.isKnownCause() && !targets.isEmpty()) {
+      if (reason.isKnownCause()) {
+        continue;
+      }
+      Set<TableName> targets = findReachedTables(table);
+      // The tables of a cycle would renew each other's marks for as long as cascades occur.
+      targets.removeIf(
+          target ->
+              hasUnsettledReason(target, reason)
+                  && catalog.findCascadeTargets(Set.of(target)).contains(table));
+      if (!targets.isEmpty()) {
         quarantine.markTables(targets, reason, position);
       }
     }
+  }
+
+  private boolean hasUnsettledReason(TableName table, QuarantineReason reason) {
+    QuarantineMark mark = findUnsettledMark(table);
+    return mark != null && mark.reasons().contains(reason);
   }
 
   /** Returns null if {@code table} has no mark, or was equal in its last comparison. */

@@ -51,6 +51,13 @@ record CopyTrust(
     return new CopyTrust(replicaIds, allIds, protectedIds, undecidedIds);
   }
 
+  /** Returns whether this trust permits every repair that {@code other} permits. */
+  boolean permitsAllOf(CopyTrust other) {
+    return overwritableIds.containsAll(other.overwritableIds)
+        && other.protectedIds.containsAll(protectedIds)
+        && other.undecidedIds.containsAll(undecidedIds);
+  }
+
   /** Returns the trust under which no key is repaired. */
   CopyTrust protectAllReplicas() {
     return new CopyTrust(replicaIds, Set.of(), Set.copyOf(replicaIds), Set.of());

@@ -47,7 +47,13 @@ final class KeyRepairer implements AutoCloseable {
       List<KeyDifference> undecided,
       Set<Key> undecidedEventKeys) {}
 
+  /** Runs before each commit, when the replicas have applied every change of the locked keys. */
+  interface CommitGuard {
+    void checkCommit() throws SQLException, IOException, InterruptedException;
+  }
+
   private final CopyGroup copies;
+  private final CommitGuard guard;
   private final ComparisonConnection connection;
   private final TableLayout layout;
   private final TableQueries queries;
@@ -55,9 +61,11 @@ final class KeyRepairer implements AutoCloseable {
   private final ScratchTables scratch;
   private long repairedKeyCount;
 
-  private KeyRepairer(RepairContext context, CopyGroup copies, TableLayout layout)
+  private KeyRepairer(
+      RepairContext context, CopyGroup copies, TableLayout layout, CommitGuard guard)
       throws SQLException {
     this.copies = copies;
+    this.guard = guard;
     this.layout = layout;
     connection = copies.getPrimaryConnection();
     queries = new TableQueries(layout);
@@ -66,11 +74,12 @@ final class KeyRepairer implements AutoCloseable {
   }
 
   /** Connects to the copies and creates the scratch tables. */
-  static KeyRepairer open(ShardCopies shard, List<String> replicaIds, TableLayout layout)
+  static KeyRepairer open(
+      ShardCopies shard, List<String> replicaIds, TableLayout layout, CommitGuard guard)
       throws SQLException, IOException, InterruptedException {
     CopyGroup copies = shard.openCompleteGroup("repair", replicaIds);
     try {
-      return new KeyRepairer(shard.context(), copies, layout);
+      return new KeyRepairer(shard.context(), copies, layout, guard);
     } catch (SQLException e) {
       copies.close();
       throw e;
@@ -208,6 +217,7 @@ final class KeyRepairer implements AutoCloseable {
     for (KeyDifference conflict : findUniqueConflicts(condition)) {
       items.addAll(listSurplusRows(conflict, conflict.primaryRows().isEmpty()));
     }
+    guard.checkCommit();
     new ReplicaRowCopier(copies, queries, savedRows, scratch).copyRows(items);
     scratch.writeRepair(connection, condition, missingCountsByDigest);
     savedRows.retainRows();

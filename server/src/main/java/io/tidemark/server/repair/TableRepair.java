@@ -215,8 +215,7 @@ final class TableRepair implements AutoCloseable {
       boolean defersUpserts)
       throws SQLException, IOException, InterruptedException {
     if (repairer == null) {
-      checkProtectedReplicas();
-      repairer = KeyRepairer.open(shard, copies.getReplicaIds(), layout);
+      repairer = KeyRepairer.open(shard, copies.getReplicaIds(), layout, this::checkTrust);
     }
     int batchSize = layout.isKeyless() ? keys.size() : BATCH_KEY_COUNT;
     for (int start = 0; start < keys.size(); start += batchSize) {
@@ -240,12 +239,16 @@ final class TableRepair implements AutoCloseable {
     return true;
   }
 
-  /** A replica that lagged when its marks were read has applied the log since. */
-  private void checkProtectedReplicas() throws SQLException, IOException, InterruptedException {
-    Map<String, MarkRequest.Mark> currentMarks = ShardMarks.readMarks(shard).getMarksByNode(table);
-    if (!trust
-        .protectedIds()
-        .containsAll(CopyTrust.fromMarks(copies, currentMarks, isForced).protectedIds())) {
+  /** A transaction that a copy has applied since its marks were read can have added a reason. */
+  private void checkTrust() throws SQLException, IOException, InterruptedException {
+    Map<String, MarkRequest.Mark> currentMarks = new HashMap<>();
+    for (String nodeId : copies.getNodeIds()) {
+      shard.readMarks(nodeId).marks().stream()
+          .filter(mark -> mark.table().equals(table))
+          .forEach(mark -> currentMarks.put(nodeId, mark));
+    }
+    if (!CopyTrust.fromMarks(copies, currentMarks, isForced)
+        .permitsAllOf(CopyTrust.fromMarks(copies, marksByNode, isForced))) {
       throw new SQLTransientException("the marks of " + table + " have changed");
     }
   }
