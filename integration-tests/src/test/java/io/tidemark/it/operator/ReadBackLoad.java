@@ -2,6 +2,7 @@ package io.tidemark.it.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.ClientConfig;
 import io.tidemark.client.JdbcClient;
 import io.tidemark.client.Subscription;
 import io.tidemark.client.SubscriptionRequest;
@@ -15,17 +16,28 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A writer that increments a counter row, and a consumer that reads every version back. */
-final class ReadBackLoad implements AutoCloseable {
+/**
+ * A writer that increments a counter row, and a consumer that reads every version back and must
+ * receive every acknowledged write.
+ */
+public final class ReadBackLoad implements AutoCloseable {
   private final TestCluster cluster;
   private final ExecutorService executor = Executors.newFixedThreadPool(2);
-  private final AtomicLong acknowledgedCount = new AtomicLong();
+  private final Queue<Long> acknowledgedWriteIds = new ConcurrentLinkedQueue<>();
+  private final Set<Long> receivedWriteIds = ConcurrentHashMap.newKeySet();
+  private final AtomicLong lastReceivedWriteId = new AtomicLong();
+  private final AtomicLong lastWriteId = new AtomicLong();
+  private final int shard;
   private final AtomicLong verifiedVersion = new AtomicLong();
   private final TidemarkClient client;
   private final Future<Void> writer;
@@ -34,41 +46,61 @@ final class ReadBackLoad implements AutoCloseable {
   private final JdbcClient jdbc;
   private volatile boolean isWriting = true;
 
-  /** Starts the load on a new table in the database {@code shop}. */
-  ReadBackLoad(TestCluster cluster, String tableName) throws Exception {
+  /** Starts the load on a new table of shard 0 in the database {@code shop}. */
+  public ReadBackLoad(TestCluster cluster, String tableName) throws Exception {
+    this(cluster, 0, tableName);
+  }
+
+  ReadBackLoad(TestCluster cluster, int shard, String tableName) throws Exception {
     this.cluster = cluster;
+    this.shard = shard;
     this.table = "shop." + tableName;
-    cluster.executeSql(
-        0,
-        "CREATE TABLE " + table + " (id INT PRIMARY KEY, version BIGINT)",
-        "INSERT INTO " + table + " VALUES (1, 0)");
-    client = cluster.connectClient();
-    jdbc = JdbcClient.connect(cluster.getClientConfig());
+    ClientConfig config = cluster.getConfig().createClientConfig();
+    client = TidemarkClient.connect(config);
+    jdbc = JdbcClient.connect(config);
+    try (Connection connection = jdbc.getPrimaryDataSource(shard).getConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE DATABASE IF NOT EXISTS shop");
+      statement.execute(
+          "CREATE TABLE " + table + " (id INT PRIMARY KEY, version BIGINT, write_id BIGINT)");
+      statement.execute("INSERT INTO " + table + " VALUES (1, 0, 0)");
+    }
     writer = executor.submit(this::writeVersions);
     consumer = executor.submit(this::verifyVersions);
     waitForProgress();
   }
 
   /** Waits until the consumer has verified writes that start after this call. */
-  void waitForProgress() throws Exception {
-    long expectedVersion = Math.max(acknowledgedCount.get(), verifiedVersion.get()) + 10;
+  public void waitForProgress() throws Exception {
+    long expectedWriteId = lastWriteId.get() + 10;
     cluster.waitUntil(
-        "the consumer verified version " + expectedVersion,
-        () -> writer.isDone() || consumer.isDone() || verifiedVersion.get() >= expectedVersion);
+        "the consumer verified write " + expectedWriteId,
+        () -> writer.isDone() || consumer.isDone() || lastReceivedWriteId.get() >= expectedWriteId);
     for (Future<Void> task : List.of(writer, consumer)) {
       if (task.isDone()) {
         task.get();
       }
     }
+    assertThat(acknowledgedWriteIds.stream().filter(id -> id < expectedWriteId))
+        .as("acknowledged writes without an event")
+        .filteredOn(id -> !receivedWriteIds.contains(id))
+        .isEmpty();
+  }
+
+  /** Returns a lower bound of the counter's version. */
+  public long getVerifiedVersion() {
+    return verifiedVersion.get();
   }
 
   private Void writeVersions() throws Exception {
     while (isWriting) {
-      try (Connection connection = jdbc.getPrimaryDataSource(0).getConnection();
+      try (Connection connection = jdbc.getPrimaryDataSource(shard).getConnection();
           Statement statement = connection.createStatement()) {
         while (isWriting) {
-          statement.execute("UPDATE " + table + " SET version = version + 1");
-          acknowledgedCount.incrementAndGet();
+          long writeId = lastWriteId.incrementAndGet();
+          statement.execute(
+              "UPDATE " + table + " SET version = version + 1, write_id = " + writeId);
+          acknowledgedWriteIds.add(writeId);
           Thread.sleep(2);
         }
       } catch (SQLException primaryMoved) {
@@ -81,7 +113,11 @@ final class ReadBackLoad implements AutoCloseable {
   private Void verifyVersions() throws InterruptedException {
     Subscription subscription =
         client.subscribe(
-            SubscriptionRequest.builder().table(table).from(StartPosition.earliest()).build());
+            SubscriptionRequest.builder()
+                .shard(shard)
+                .table(table)
+                .from(StartPosition.earliest())
+                .build());
     while (true) {
       List<ChangeEvent> events =
           subscription.poll(TestCluster.TIMEOUT).stream()
@@ -93,6 +129,9 @@ final class ReadBackLoad implements AutoCloseable {
         assertThat(version).isEqualTo(verifiedVersion.get() + 1);
         assertThat(rows.get(index).getLong("version")).isGreaterThanOrEqualTo(version);
         verifiedVersion.set(version);
+        long writeId = events.get(index).after().getLong("write_id");
+        receivedWriteIds.add(writeId);
+        lastReceivedWriteId.set(writeId);
       }
     }
   }
