@@ -31,4 +31,5 @@ Of the 54 cases, 51 now give equal rows on a stock replica, and 3 stop its appli
 ## What stands in the way
 
 A bare client reads half as fast as from MySQL, which copies its file. Each transaction is opened three times, analyzed, and checksummed again; that was not profiled.
-A replica that restarts during a quarantine forgets since when it has had it, so its end counts as unexplained and stops all readers, even if the other replica shows that the log is exact.
+At first, a replica that restarted during a quarantine forgot since when it had had it, so its end counted as unexplained and stopped all readers. It now stores that position
+in a file of its own, at one more durable write per change of the marks. The marks' file could not hold it: clones and earlier releases read that format.

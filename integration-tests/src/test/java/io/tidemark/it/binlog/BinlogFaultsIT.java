@@ -1,6 +1,5 @@
 package io.tidemark.it.binlog;
 
-import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,7 +30,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cases in which a binlog address must refuse or stop a reader. */
 @Tag("long")
@@ -155,13 +153,11 @@ class BinlogFaultsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A restarted replica has lost the first position of its quarantine",
-      withExceptions = AssertionError.class)
   void restartOfAQuarantinedReplicaStopsNoReader() throws Exception {
-    GtidSet start = runSetup(this::restartQuarantinedReplica);
+    GtidSet start = restartQuarantinedReplica();
 
-    assertThat(readers.runMysqlbinlog("s0-a", start).stderr()).doesNotContain("may not reproduce");
+    assertThat(readers.runMysqlbinlog("s0-a", start).assertSuccess().stdout())
+        .contains("ADD share");
   }
 
   @Test

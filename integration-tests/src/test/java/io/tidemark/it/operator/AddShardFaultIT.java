@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.it.operator.FaultedCommand.Fault;
 import io.tidemark.it.support.TestCluster;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;

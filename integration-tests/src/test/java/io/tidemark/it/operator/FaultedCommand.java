@@ -65,7 +65,8 @@ final class FaultedCommand implements AutoCloseable {
   private final Path outputFile;
   private Process process;
 
-  FaultedCommand(TestCluster cluster, String caseName, Object... arguments) throws IOException, InterruptedException {
+  FaultedCommand(TestCluster cluster, String caseName, Object... arguments)
+      throws IOException, InterruptedException {
     this.cluster = cluster;
     this.caseName = caseName;
     outputFile = cluster.getDirectory().resolve("logs").resolve(caseName + ".log");

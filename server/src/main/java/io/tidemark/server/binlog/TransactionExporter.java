@@ -88,8 +88,7 @@ final class TransactionExporter {
 
   private static void checkReproducible(LoggedTransaction transaction) throws SQLException {
     if (MarkerGtids.isUnreproducedMarker(transaction.getGtid())) {
-      throw createStopError(
-          transaction, "follows a quarantine during which a copy was cloned or restarted");
+      throw createStopError(transaction, "follows a quarantine during which a copy was cloned");
     }
     if (transaction.getInfo().attributes().divergenceRisk() == DivergenceRisk.TABLESPACE_IMPORT) {
       throw createStopError(transaction, "imports a tablespace");

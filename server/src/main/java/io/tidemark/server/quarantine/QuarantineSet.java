@@ -65,7 +65,7 @@ public final class QuarantineSet {
   /** The last position of {@link #spreadMark} for each marked target, and each of its sources. */
   private final Map<TableName, Map<TableName, Long>> spreadPositions = new HashMap<>();
 
-  /** The first cause of each mark, unless the mark came with a data directory. */
+  /** The first cause of each mark, unless the mark came with a clone. */
   private final Map<TableName, Long> firstPositions = new ConcurrentHashMap<>();
 
   private final AtomicLong unreproducedEndCount = new AtomicLong();
@@ -143,6 +143,20 @@ public final class QuarantineSet {
    */
   public @Nullable Long findFirstPosition(TableName table) {
     return firstPositions.get(table);
+  }
+
+  /** Returns each result of {@link #findFirstPosition}. A {@link Store} may call it. */
+  public List<QuarantineEnd.Table> listFirstPositions() {
+    return firstPositions.entrySet().stream()
+        .map(entry -> new QuarantineEnd.Table(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Restores the {@link #listFirstPositions} of the current data, for the tables with a mark. */
+  public synchronized void restoreFirstPositions(List<QuarantineEnd.Table> tables) {
+    tables.stream()
+        .filter(table -> state.marks().containsKey(table.name()))
+        .forEach(table -> firstPositions.putIfAbsent(table.name(), table.firstPosition()));
   }
 
   /** Counts the ends of quarantines that do not show that the log reproduces the primary. */

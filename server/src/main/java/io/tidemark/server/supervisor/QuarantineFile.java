@@ -3,11 +3,13 @@ package io.tidemark.server.supervisor;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.mysql.catalog.Catalog;
+import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.consensus.Consensus;
 import io.tidemark.server.consensus.NodeCapability;
 import io.tidemark.server.consensus.PeerStatus;
 import io.tidemark.server.log.store.LogFiles;
+import io.tidemark.server.quarantine.QuarantineEnd;
 import io.tidemark.server.quarantine.QuarantineMark;
 import io.tidemark.server.quarantine.QuarantineReason;
 import io.tidemark.server.quarantine.QuarantineSet;
@@ -17,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +36,10 @@ final class QuarantineFile {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final Path file;
+
+  /** No clone copies it, because a clone has not applied the log since those positions. */
+  private final Path firstPositionsFile;
+
   private final QuarantineSet quarantine;
   private final Consensus consensus;
   private final AcceptedLossFile lossFile;
@@ -41,6 +48,7 @@ final class QuarantineFile {
   QuarantineFile(Path dataDirectory, QuarantineSet quarantine, Consensus consensus)
       throws IOException {
     this.file = dataDirectory.resolve(FILE_NAME);
+    firstPositionsFile = dataDirectory.resolve("tidemark.first-positions");
     this.quarantine = quarantine;
     this.consensus = consensus;
     lossFile = new AcceptedLossFile(dataDirectory, consensus);
@@ -65,8 +73,18 @@ final class QuarantineFile {
   /** Loads the marks of the current data, none of whose causes is after {@code lastPosition}. */
   void loadState(long lastPosition) throws IOException {
     lossFile.loadPosition();
-    quarantine.restoreState(
-        () -> readState(lastPosition), state -> LogFiles.writeEnvelope(file, state));
+    quarantine.restoreState(() -> readState(lastPosition), this::storeState);
+    ByteBuffer content = LogFiles.readEnvelope(firstPositionsFile);
+    if (content != null) {
+      quarantine.restoreFirstPositions(
+          List.of(Json.fromBytes(copyBytes(content), QuarantineEnd.Table[].class)));
+    }
+  }
+
+  /** The positions come first, so that no new mark has that of an earlier quarantine. */
+  private void storeState(byte[] encodedState) throws IOException {
+    LogFiles.writeEnvelope(firstPositionsFile, Json.toBytes(quarantine.listFirstPositions()));
+    LogFiles.writeEnvelope(file, encodedState);
   }
 
   AcceptedLossFile getLossFile() {
@@ -131,7 +149,10 @@ final class QuarantineFile {
           new QuarantineMark(Set.of(QuarantineReason.APPLIER_FAILURE), position, null, false);
       return new QuarantineState(Map.of(QuarantineState.ALL_TABLES, mark), file + " is corrupt");
     }
-    return QuarantineState.fromByteArray(
-        ByteBufUtil.getBytes(Unpooled.wrappedBuffer(content)), position);
+    return QuarantineState.fromByteArray(copyBytes(content), position);
+  }
+
+  private static byte[] copyBytes(ByteBuffer content) {
+    return ByteBufUtil.getBytes(Unpooled.wrappedBuffer(content));
   }
 }
