@@ -55,6 +55,7 @@ final class AddShardCommand extends BaseCommand {
             }
           });
     } else {
+      printProgress("Finishing shard " + shard.shard() + ", whose command did not succeed");
       directory.writeDerivedFiles();
     }
     if (directory.hasBundles()) {
@@ -67,6 +68,7 @@ final class AddShardCommand extends BaseCommand {
       changes.waitForTopology(current -> current.listRoutedShards().size() > number);
       printResult(StatusReport.formatTable(cluster.getAdminClient().fetchStatuses(number)));
     }
+    directory.finishShard(shard.shard());
   }
 
   private static ShardSpec createShard(ClusterConfig config, List<Machine> machines) {

@@ -176,21 +176,31 @@ public record ClusterDirectory(Path path) {
           newConfig.checkValid(getConfigFile());
           reservation.run();
           issueCertificates(authority, shard.nodes());
+          PrivateFiles.write(getPendingShardFile(shard.shard()), "");
           saveConfig(newConfig);
         });
   }
 
   /**
-   * Returns the last shard if an interrupted {@link #addShard} has left it out of {@code
-   * client.json}, and if it is on {@code hosts} or those are empty.
+   * Returns the last shard if no {@link #finishShard} has followed its {@link #addShard}, and if it
+   * is on {@code hosts} or those are empty.
    */
-  Optional<ShardSpec> findUnfinishedShard(List<Machine> hosts) throws IOException {
+  Optional<ShardSpec> findUnfinishedShard(List<Machine> hosts) {
     List<ShardSpec> shards = loadConfig().shards();
     ShardSpec last = shards.get(shards.size() - 1);
     boolean isUnfinished =
-        ClientConfig.load(getClientConfigFile()).shards().size() < shards.size()
+        Files.exists(getPendingShardFile(last.shard()))
             && (hosts.isEmpty() || hosts.equals(last.nodes().stream().map(Machine::of).toList()));
     return isUnfinished ? Optional.of(last) : Optional.empty();
+  }
+
+  /** Records that the command which added {@code shard} has succeeded. */
+  void finishShard(int shard) throws IOException {
+    Files.deleteIfExists(getPendingShardFile(shard));
+  }
+
+  private Path getPendingShardFile(int shard) {
+    return path.resolve(".shard-" + shard + ".pending");
   }
 
   /**
@@ -308,7 +318,6 @@ public record ClusterDirectory(Path path) {
         writeBundle(config, node.getMachineId());
       }
     }
-    // This is last, so that it tells whether the bundles are current.
     PrivateFiles.write(getClientConfigFile(), config.createClientConfig().toJson());
   }
 

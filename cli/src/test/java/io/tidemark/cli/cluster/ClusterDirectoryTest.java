@@ -34,7 +34,7 @@ class ClusterDirectoryTest {
   }
 
   @Test
-  void findsTheShardWhoseBundlesAreIncomplete() throws IOException {
+  void findsTheShardWhoseCommandHasNotSucceeded() throws IOException {
     ClusterDirectory directory = new ClusterDirectory(path);
     directory.initialize(createNodes(0), Map.of(), Map.of());
     Path obstacle = Files.createDirectories(directory.getBundlesDirectory()).resolve("s1-2");
@@ -47,6 +47,8 @@ class ClusterDirectoryTest {
     assertThat(directory.findUnfinishedShard(List.of(Machine.parse("a")))).isEmpty();
     Files.delete(obstacle);
     directory.writeDerivedFiles();
+    assertThat(directory.findUnfinishedShard(hosts)).isPresent();
+    directory.finishShard(1);
     assertThat(directory.findUnfinishedShard(hosts)).isEmpty();
   }
 
