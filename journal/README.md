@@ -118,6 +118,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [The archive trusted one clock, one backup and one mount](bugs/archive-backup-selection.md)
 - [A blocked handler stopped more than its key](bugs/blocked-handlers.md)
 - [Commands that write bundles failed on a UTF-16 file](bugs/bundles-from-utf16-files.md)
+- [A repair deleted a row that the primary had lost by a cascade](bugs/cascade-from-undecided-key.md)
 - [A cascade took a difference outside its mark](bugs/cascade-through-undecided-key.md)
 - [The expiry metric ignored the authorities](bugs/certificate-expiry-metric.md)
 - [A second process overwrote a running node's certificate copies](bugs/certificates-written-before-lock.md)
@@ -235,6 +236,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [A repair displaced an undecided row](bugs/repair-displaces-undecided-row.md)
 - [A repair saved other rows than it removed](bugs/repair-saves-inexact-rows.md)
 - [`replace-node` took a stopped peer for an exact copy](bugs/replacement-beside-stopped-peer.md)
+- [`replace-node` lost an acknowledged write without `--accept-data-loss`](bugs/replacement-forks-without-consent.md)
 - [A node that was rebuilt during a rotation refused the old password](bugs/replayed-password-rotation.md)
 - [Four generated programs restarted a replica's MySQL](bugs/replica-clones-after-generated-sql.md)
 - [A replica kept applier workers that were slower than one thread](bugs/replica-keeps-slow-workers.md)
