@@ -118,7 +118,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [The archive trusted one clock, one backup and one mount](bugs/archive-backup-selection.md)
 - [A blocked handler stopped more than its key](bugs/blocked-handlers.md)
 - [Commands that write bundles failed on a UTF-16 file](bugs/bundles-from-utf16-files.md)
-- [A repair deleted a row that the primary had lost by a cascade](bugs/cascade-from-undecided-key.md)
+- [A repair deleted a row that the primary had lost by a cascade](bugs/cascade-during-repair.md)
 - [A cascade took a difference outside its mark](bugs/cascade-through-undecided-key.md)
 - [The expiry metric ignored the authorities](bugs/certificate-expiry-metric.md)
 - [A second process overwrote a running node's certificate copies](bugs/certificates-written-before-lock.md)

@@ -1,7 +1,6 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.cli.support.CommandException;
-import io.tidemark.client.ClientConfig;
 import io.tidemark.server.config.ClusterConfig;
 import io.tidemark.server.config.ConfigValue;
 import io.tidemark.server.config.Credentials;

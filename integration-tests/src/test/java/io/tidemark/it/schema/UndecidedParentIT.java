@@ -16,20 +16,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Writes beside a parent's value that only the primary has, and that awaits {@code repair}. */
+/** Writes beside keys in which the primary is the wrong copy, and that await {@code repair}. */
 @Timeout(300)
 class UndecidedParentIT {
-  private static final String SWAP_NUMBERS_SQL =
-      "UPDATE shop.accounts SET number = 0 WHERE id = 1;"
-          + " UPDATE shop.accounts SET number = 1 WHERE id = 2;"
-          + " UPDATE shop.accounts SET number = 2 WHERE id = 1";
-
   private static TestCluster cluster;
   private static RepairCluster shard;
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.builder().setting("repair.background_percent", 0).start();
+    cluster =
+        TestCluster.builder()
+            .setting("repair.background_percent", 0)
+            .setting("repair.table_interval", "1s")
+            .start();
     shard = new RepairCluster(cluster);
   }
 
@@ -52,7 +51,7 @@ class UndecidedParentIT {
         "CREATE TABLE coupons (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id))",
         "INSERT INTO accounts VALUES (1, 1), (2, 2), (3, 3)",
         "INSERT INTO orders SELECT id, number FROM accounts",
-        "INSERT INTO items VALUES (3)",
+        "INSERT INTO items SELECT id FROM orders",
         "INSERT INTO coupons VALUES (3)");
   }
 
@@ -75,31 +74,29 @@ class UndecidedParentIT {
 
   @Test
   void applierFailureDoesNotDecideForThePrimary() throws Exception {
-    shard.damagePrimary(SWAP_NUMBERS_SQL, "DELETE FROM shop.coupons");
-    findUndecidedTables("shop.accounts", "shop.coupons");
+    shard.damagePrimary("DELETE FROM shop.coupons");
+    findUndecidedTables("shop.coupons");
+    String replicaId = cluster.getReplicas(0).get(0).id();
+    String failureMetric = "tidemark_quarantine_transactions_total{form=\"upsert\"";
+    double failureCount = cluster.readMetric(replicaId, failureMetric);
 
     // The coupon restricts this cascade on the replicas, so their STRICT appliers fail.
     cluster.executeSql(0, "DELETE FROM shop.orders WHERE id = 3");
 
-    waitForQuarantinedTables("shop.accounts", "shop.coupons");
+    waitForQuarantinedTables("shop.coupons");
+    assertThat(cluster.readMetric(replicaId, failureMetric)).isGreaterThan(failureCount);
+    shard.repairTable("shop.coupons", replicaId);
     cluster.assertAllCopiesReturn("SELECT id FROM shop.orders", "1", "2");
-    assertReplicasHaveRow("coupons", 3);
-
-    // On the primary, this cascades to the order of account 2.
-    cluster.executeSql(0, "DELETE FROM shop.accounts WHERE id = 1");
-
-    waitUntilRepaired("orders", 1);
-    assertReplicasHaveRow("orders", 2);
-    shard.waitUntilUndecided("shop.accounts", "shop.coupons", "shop.orders");
+    cluster.assertAllCopiesReturn("SELECT id FROM shop.coupons", "3");
   }
 
   @Test
   void cascadeDuringARepairDoesNotDecideForThePrimary() throws Exception {
-    shard.damagePrimary(SWAP_NUMBERS_SQL);
-    findUndecidedTables("shop.accounts");
+    shard.damagePrimary("UPDATE shop.orders SET number = 1 WHERE id = 2");
+    findUndecidedTables("shop.orders");
     List<NodeStatus> replicas = cluster.getReplicas(0);
     try (Connection writer = cluster.openPrimaryConnection(0)) {
-      // The replicas cannot apply the DDL, and so start its repair, before order 2 is locked.
+      // The replicas cannot apply the DDL, and so start its repair, before item 2 is locked.
       try (Connection first = shard.openNodeConnection(replicas.get(0).id());
           Connection second = shard.openNodeConnection(replicas.get(1).id())) {
         executeSql(first, "LOCK INSTANCE FOR BACKUP");
@@ -107,7 +104,7 @@ class UndecidedParentIT {
         executeSql(
             writer,
             "SET div_precision_increment = 20",
-            "ALTER TABLE shop.orders ADD share DECIMAL(30, 20) DEFAULT (id / 7)",
+            "ALTER TABLE shop.items ADD share DECIMAL(30, 20) DEFAULT (id / 7)",
             "BEGIN",
             "DELETE FROM shop.accounts WHERE id = 1");
       }
@@ -116,8 +113,14 @@ class UndecidedParentIT {
       executeSql(writer, "COMMIT");
     }
 
-    waitUntilRepaired("orders", 1);
-    assertReplicasHaveRow("orders", 2);
+    // Only the primary's cascade has reached order 2 and its item.
+    waitUntilApplied();
+    for (NodeStatus replica : replicas) {
+      String query = "SELECT id FROM shop.items WHERE share = 0.42857142857142857143";
+      cluster.waitUntil("item 3 is repaired", () -> !cluster.queryRows(replica, query).isEmpty());
+      assertThat(cluster.queryRows(replica, "SELECT id FROM shop.items")).containsExactly("2", "3");
+    }
+    shard.waitUntilUndecided("shop.items", "shop.orders");
   }
 
   private static void findUndecidedTables(String... expectedTables) throws Exception {
@@ -134,27 +137,8 @@ class UndecidedParentIT {
                 .allMatch(replica -> replica.quarantinedTables().equals(List.of(expectedTables))));
   }
 
-  /** Waits until a repair has copied the primary's row {@code id} of {@code table}. */
-  private static void waitUntilRepaired(String table, int id) throws Exception {
-    waitUntilApplied();
-    for (NodeStatus replica : cluster.getReplicas(0)) {
-      cluster.waitUntil(replica.id() + " has row " + id, () -> hasRow(replica, table, id));
-    }
-  }
-
   private static void waitUntilApplied() throws Exception {
     cluster.assertAllCopiesReturn("SELECT 1", "1");
-  }
-
-  private static void assertReplicasHaveRow(String table, int id) throws Exception {
-    waitUntilApplied();
-    for (NodeStatus replica : cluster.getReplicas(0)) {
-      assertThat(hasRow(replica, table, id)).as("%s %d on %s", table, id, replica.id()).isTrue();
-    }
-  }
-
-  private static boolean hasRow(NodeStatus node, String table, int id) throws IOException {
-    return !cluster.queryRows(node, "SELECT 1 FROM shop." + table + " WHERE id = " + id).isEmpty();
   }
 
   private static boolean hasLockWait() throws IOException, InterruptedException {

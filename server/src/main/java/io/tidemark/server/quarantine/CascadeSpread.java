@@ -18,9 +18,10 @@ public record CascadeSpread(
 
   /** Marks the tables that a cascade reaches from or through a marked table. */
   public void markDescendants() {
-    Set<TableName> changedTables = findChangedTables();
-    changedTables.forEach(this::spreadFinding);
-    for (TableName table : changedTables) {
+    for (TableName table : analysis.cascadeTables()) {
+      spreadFinding(table);
+    }
+    for (TableName table : findChangedTables()) {
       if (quarantine.findMark(table) != null) {
         quarantine.spreadMark(table, findReachedTables(table), position);
       }
@@ -49,9 +50,7 @@ public record CascadeSpread(
     if (mark == null) {
       return;
     }
-    if (analysis.cascadeTables().contains(table)) {
-      quarantine.widenMark(table, position);
-    }
+    quarantine.widenMark(table, position);
     for (QuarantineReason reason : mark.reasons()) {
       if (reason.isKnownCause()) {
         continue;

@@ -8,7 +8,6 @@ import io.tidemark.mysql.catalog.ForeignKey;
 import io.tidemark.mysql.catalog.ReferentialAction;
 import io.tidemark.protocol.row.Column;
 import io.tidemark.protocol.row.ColumnType;
-import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.protocol.row.TableSchema;
 import java.util.List;
@@ -16,8 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class CascadeSpreadTest {
   private static final TableName PARENT = new TableName("shop", "parent");
@@ -25,41 +22,27 @@ class CascadeSpreadTest {
 
   private final QuarantineSet quarantine = new QuarantineSet();
 
-  @ParameterizedTest
-  @EnumSource(names = {"COMPARISON", "UNDECIDED", "IN_PLACE_REBUILD", "ACCEPTED_LOSS"})
-  void childOfAWrittenParentGetsItsUnknownCause(QuarantineReason reason) {
-    quarantine.markTables(Set.of(PARENT), reason, 1);
-    quarantine.markTables(Set.of(PARENT), QuarantineReason.APPLIER_FAILURE, 2);
-    quarantine.narrowToKeys(PARENT, Set.of(Key.of(1)), 2);
-
-    runCascade(List.of(createForeignKey(CHILD, PARENT)), Set.of(CHILD), 3);
-
-    assertThat(getMark(CHILD).reasons()).contains(reason);
-    assertThat(getMark(PARENT).keys()).containsExactly(Key.of(1));
-  }
-
   @Test
   void tableOfACycleGetsAnUnknownCauseOnce() {
-    List<ForeignKey> cycle =
-        List.of(createForeignKey(CHILD, PARENT), createForeignKey(PARENT, CHILD));
     quarantine.markTables(Set.of(PARENT), QuarantineReason.UNDECIDED, 1);
     quarantine.markTables(Set.of(CHILD), QuarantineReason.APPLIER_FAILURE, 2);
 
-    runCascade(cycle, Set.of(PARENT, CHILD), 3);
-    runCascade(cycle, Set.of(PARENT, CHILD), 4);
+    runCascade(3);
+    runCascade(4);
 
     assertThat(getMark(CHILD).reasons()).contains(QuarantineReason.UNDECIDED);
     assertThat(getMark(CHILD).position()).isEqualTo(3);
   }
 
-  /** Marks the tables for a write of {@link #PARENT} that reaches {@code cascadeTables}. */
-  private void runCascade(List<ForeignKey> keys, Set<TableName> cascadeTables, long position) {
+  /** Marks the tables for a write of {@link #PARENT} that cascades through both tables. */
+  private void runCascade(long position) {
+    var keys = List.of(createForeignKey(CHILD, PARENT), createForeignKey(PARENT, CHILD));
     Set<TableName> none = Set.of();
     var analysis =
         new TransactionAnalysis(
             Set.of(PARENT),
             none,
-            cascadeTables,
+            Set.of(PARENT, CHILD),
             none,
             none,
             Map.of(),
