@@ -65,7 +65,7 @@ class BackupFaultIT {
             .setting("archive.retention", "15s")
             .setting("consensus.segment_bytes", "1MiB")
             .start();
-    load = new ReadBackLoad(cluster, "counters");
+    load = new ReadBackLoad(cluster, 0, "counters");
     cluster.waitUntil(
         "the archive has a backup",
         () -> cluster.readMetric("s0-a", "tidemark_archive_restorable") == 1);
@@ -131,7 +131,7 @@ class BackupFaultIT {
       if (subject != null && isAtStep) {
         return subject.id();
       }
-      Thread.sleep(1);
+      Thread.sleep(5);
     }
   }
 

@@ -61,7 +61,7 @@ final class FaultedCommand implements AutoCloseable {
 
   private final TestCluster cluster;
   private final String caseName;
-  private final ProcessBuilder builder;
+  private final Object[] arguments;
   private final Path outputFile;
   private Process process;
 
@@ -70,13 +70,8 @@ final class FaultedCommand implements AutoCloseable {
     this.cluster = cluster;
     this.caseName = caseName;
     outputFile = cluster.getDirectory().resolve("logs").resolve(caseName + ".log");
-    builder =
-        Launcher.createProcessBuilder(arguments)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(outputFile.toFile()));
-    builder.command().add("--client-config=" + cluster.getClientConfigFile());
-    builder.environment().put("TIDEMARK_NODE_JAVA_OPTS", "-Xmx512m -XX:TieredStopAtLevel=1");
-    process = ChildProcesses.start(builder);
+    this.arguments = arguments;
+    process = startProcess();
   }
 
   /**
@@ -138,7 +133,7 @@ final class FaultedCommand implements AutoCloseable {
       if (!isAlive || System.nanoTime() - startNs > TestCluster.TIMEOUT.toNanos()) {
         throw new AssertionError(caseName + " did not reach its step:\n" + readOutput());
       }
-      Thread.sleep(1);
+      Thread.sleep(5);
     }
     signalCommand("STOP");
   }
@@ -189,7 +184,7 @@ final class FaultedCommand implements AutoCloseable {
   /** Repeats the command once if it has failed, as the documentation prescribes. */
   void completeCommand() throws IOException, InterruptedException {
     if (!waitForSuccess()) {
-      process = ChildProcesses.start(builder);
+      process = startProcess();
       assertThat(waitForSuccess()).as(readOutput()).isTrue();
     }
   }
@@ -197,6 +192,16 @@ final class FaultedCommand implements AutoCloseable {
   @Override
   public void close() {
     process.destroyForcibly();
+  }
+
+  private Process startProcess() throws IOException, InterruptedException {
+    ProcessBuilder builder =
+        Launcher.createProcessBuilder(arguments)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(outputFile.toFile()));
+    builder.command().add("--client-config=" + cluster.getClientConfigFile());
+    builder.environment().put("TIDEMARK_NODE_JAVA_OPTS", "-Xmx512m -XX:TieredStopAtLevel=1");
+    return ChildProcesses.start(builder);
   }
 
   private void signalCommand(String signalName) throws IOException, InterruptedException {

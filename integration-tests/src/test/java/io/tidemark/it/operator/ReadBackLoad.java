@@ -38,6 +38,7 @@ public final class ReadBackLoad implements AutoCloseable {
   private final AtomicLong lastReceivedWriteId = new AtomicLong();
   private final AtomicLong lastWriteId = new AtomicLong();
   private final int shard;
+  private final long writeIntervalMs;
   private final AtomicLong verifiedVersion = new AtomicLong();
   private final TidemarkClient client;
   private final Future<Void> writer;
@@ -47,11 +48,18 @@ public final class ReadBackLoad implements AutoCloseable {
   private volatile boolean isWriting = true;
 
   /** Starts the load on a new table of shard 0 in the database {@code shop}. */
-  public ReadBackLoad(TestCluster cluster, String tableName) throws Exception {
-    this(cluster, 0, tableName);
+  ReadBackLoad(TestCluster cluster, String tableName) throws Exception {
+    this(cluster, 0, tableName, 2);
   }
 
-  ReadBackLoad(TestCluster cluster, int shard, String tableName) throws Exception {
+  /** Starts a lighter load, for tests that restart the nodes of several shards. */
+  public ReadBackLoad(TestCluster cluster, int shard, String tableName) throws Exception {
+    this(cluster, shard, tableName, 25);
+  }
+
+  private ReadBackLoad(TestCluster cluster, int shard, String tableName, long writeIntervalMs)
+      throws Exception {
+    this.writeIntervalMs = writeIntervalMs;
     this.cluster = cluster;
     this.shard = shard;
     this.table = "shop." + tableName;
@@ -101,7 +109,7 @@ public final class ReadBackLoad implements AutoCloseable {
           statement.execute(
               "UPDATE " + table + " SET version = version + 1, write_id = " + writeId);
           acknowledgedWriteIds.add(writeId);
-          Thread.sleep(2);
+          Thread.sleep(writeIntervalMs);
         }
       } catch (SQLException primaryMoved) {
         Thread.sleep(10);
