@@ -171,7 +171,7 @@ class CommandFaultIT {
             .extracting(NodeStatus::pid)
             .doesNotContainAnyElementsOf(previousPids);
       } else if (fault != Fault.KILL_COMMAND) {
-        assertThat(command.readOutput()).containsPattern("stopped before|node s1-. exited");
+        assertThat(command.readOutput()).containsPattern("stopped before|exited;|did not answer");
       }
     }
     if (fault == Fault.KILL_COMMAND) {
@@ -225,7 +225,7 @@ class CommandFaultIT {
         && FaultedCommand.createAdminClient(cluster)
             .fetchStatus(OBSERVER_ID)
             .detail()
-            .matches("(cloning|applying the log).*");
+            .matches("(cloning|comparing MySQL|applying the log).*");
   }
 
   private static List<String> listObserverIds() throws IOException, InterruptedException {

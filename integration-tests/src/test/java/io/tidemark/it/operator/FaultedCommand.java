@@ -133,7 +133,8 @@ final class FaultedCommand implements AutoCloseable {
       if (!isAlive || System.nanoTime() - startNs > TestCluster.TIMEOUT.toNanos()) {
         throw new AssertionError(caseName + " did not reach its step:\n" + readOutput());
       }
-      Thread.sleep(5);
+      // An early step lasts milliseconds, and a late one seconds.
+      TimeUnit.NANOSECONDS.sleep((System.nanoTime() - startNs) / 200);
     }
     signalCommand("STOP");
   }
