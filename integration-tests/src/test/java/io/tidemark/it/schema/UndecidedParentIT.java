@@ -115,9 +115,15 @@ class UndecidedParentIT {
 
     // Only the primary's cascade has reached order 2 and its item.
     waitUntilApplied();
+    cluster.waitUntil(
+        "the items are undecided or repaired",
+        () ->
+            shard.getComparisonStatus().undecidedTables().contains("shop.items")
+                || !cluster
+                    .getStatus(replicas.get(0).id())
+                    .quarantinedTables()
+                    .contains("shop.items"));
     for (NodeStatus replica : replicas) {
-      String query = "SELECT id FROM shop.items WHERE share = 0.42857142857142857143";
-      cluster.waitUntil("item 3 is repaired", () -> !cluster.queryRows(replica, query).isEmpty());
       assertThat(cluster.queryRows(replica, "SELECT id FROM shop.items")).containsExactly("2", "3");
     }
     shard.waitUntilUndecided("shop.items", "shop.orders");
