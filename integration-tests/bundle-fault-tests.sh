@@ -13,7 +13,7 @@ mkdir "$bundle_directory"/{lib,test-lib}
 cp -r bin conf integration-tests/target/test-classes "$bundle_directory"
 cp cli/target/tidemark-cli.jar "$bundle_directory/lib"
 xargs --delimiter=: cp --target-directory="$bundle_directory/lib" <cli/target/classpath.txt
-grep -oE '[^:]*/((assertj-core|awaitility|hamcrest)-[^:/]*|tidemark-[^:/]*-tests)\.jar' integration-tests/target/test-classpath.txt |
+grep -oE '[^:]*/((assertj-core|awaitility|hamcrest|mysql-binlog-connector-java)-[^:/]*|tidemark-[^:/]*-tests)\.jar' integration-tests/target/test-classpath.txt |
   xargs --delimiter='\n' cp --target-directory="$bundle_directory/test-lib"
 
 cat >"$bundle_directory/run-fault-tests" <<'SCRIPT'

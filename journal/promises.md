@@ -1,6 +1,6 @@
-# Promises at 80b3936
+# Promises
 
-This list is a frozen record of the brief and the manual at commit 80b3936. The testers' scripts cite its ids, and [exceptions.md](bugs/exceptions.md) has the exceptions.
+Up to [the additions since e2265c8d](#additions-since-e2265c8d), this list is a frozen record of the brief and the manual at commit 80b3936. The testers' scripts cite its ids, and [exceptions.md](bugs/exceptions.md) has the exceptions.
 
 ## The brief
 
@@ -272,3 +272,106 @@ This list is a frozen record of the brief and the manual at commit 80b3936. The 
 - **M10** The console shows roles, lag, quarantines, the last 100 failovers, group lag and only the key's events, and links to other nodes after 2 s without its own. (docs/monitoring.md)
 - **M11** Every table has been compared on all three copies since the `compared_at` of `status --json`. (docs/repair.md)
 - **M12** A node logs each role change with its cause, and a group member logs each handler failure and each call that has run for 10 s. (docs/monitoring.md, docs/consumer-groups.md)
+
+## Additions since e2265c8d
+
+Listed by a model that wrote none of these features, from the manual and the changelog. B1 to B8 apply to all of them.
+A *profile* is a [fault campaign's](../docs/testing.md#profiles) recorded history under load; the runs of `features` and `MoveFaultIT` are in [feature-checks.md](decisions/feature-checks.md).
+A class name alone is a test of chosen cases, with at most a single fault. The tests were matched by their names and subjects, and not reviewed.
+
+### Frames
+
+| Id | Promise | Check |
+| --- | --- | --- |
+| X1 | A compact event, also with `before` as a delta, equals the general one. (wire-protocol.md) | Profile `features`, which requires deltas; `CompactEventCodecTest` |
+| X2 | "Unchanged" is answered only if the held row is the current one, in the current history and with the same columns. (wire-protocol.md) | Profile `features`, which requires such answers of nodes and gateways; `UnchangedRowsIT`, `EvictedRowsIT` |
+| X3 | zstd and gzip change no event. (delivery.md) | Profile `features`, which requires zstd from nodes and gateways; `CompressedFramesTest`. gzip only in `HttpApiIT`, without faults |
+| X4 | Batched reads wait, fail and are answered one by one. (wire-protocol.md) | Every profile's read-backs; `ReadBatchTest` |
+| X5 | Extensions are negotiated, so e2265c8d's clients and gateways work with new servers. (wire-protocol.md) | `check-upgrade.sh` |
+
+### Selections and column lists
+
+| Id | Promise | Check |
+| --- | --- | --- |
+| F1 | A selected stream is the full stream without the events whose `before` and `after` both fail `where`, or that stay inside it and change no column of `changed`, with only its `columns`. (selections.md) | Profile `features`, in Java through nodes and gateways, and over HTTP from every server; `SelectionIT` |
+| F2 | `ddl`, `t` and `cascade` events always pass, and a heartbeat's token skips no selected event. (selections.md) | Profile `features` for `ddl` and heartbeats; `SelectionIT` |
+| F3 | A selected snapshot and its events give exactly the matching rows. (selections.md) | Profile `features`; `SelectionIT` |
+| F4 | A read returns whole rows, or exactly its own `columns`, whatever row the client holds. (selections.md) | Profile `features`; `SelectionIT` |
+| F5 | A selection that is invalid, or that DDL has made so, fails by name and skips nothing. (selections.md) | `SelectionIT`, `SelectionLabelIT`, `SelectionTest` |
+| F6 | A group stores its selection, and refuses a member with another. (selections.md) | `SelectionIT` |
+| F7 | A key with a column list gets no other column, also none that is added later, in events, snapshots and reads, and no DDL text. (security.md) | Profile `features`; `ColumnListIT`. None with Kafka or a restore |
+| F8 | DDL that gives a listed name another meaning ends the grant with `PERMISSION_DENIED`. (security.md) | `ColumnListIT`, `ColumnGuardTest` |
+| F9 | A key for some tables learns no other table's name. (security.md) | `RestrictionTest`, `ColumnListIT` |
+
+### Current tokens and group controls
+
+| Id | Promise | Check |
+| --- | --- | --- |
+| C1 | A current token covers every write acknowledged before the call, from any node or gateway; a deposed primary gives none. (consuming.md) | Profile `features`; `CurrentTokenIT` |
+| C2 | `Tidemark-Tokens` keeps each shard's later token, and the read `DataSource` shows it. (consuming.md, writing.md) | `TokenSetTest`, `CurrentTokenIT` |
+| G19 | After `pause` has returned, no handler starts until `resume`, which continues from the offsets, also through failovers. (consumer-groups.md) | Profile `features`; `GroupControlIT` |
+| G20 | `skip` passes that one change and no other. (consumer-groups.md) | The same |
+| G21 | A backfill delivers every row of its table, loses no change, and resumes after a failover. (consumer-groups.md) | The same. The profile backfills a table that does not change |
+| G22 | A reset to a future time is refused, and `--dry-run` changes nothing. (consumer-groups.md) | `ConsumerGroupIT`, `CommitTimesTest` |
+
+### Binlog readers
+
+| Id | Promise | Check |
+| --- | --- | --- |
+| N1 | A reader gets exactly the saved transactions, in order, and none that a failover retracts. (binlog-source.md) | Profile `features`, with Debezium's binlog client; `BinlogSourceIT`, `BinlogCasesIT` |
+| N2 | All nodes send the same events, and a reader resumes on any by GTID. (binlog-source.md) | Profile `features`; `BinlogSourceIT`, `BinlogFaultsIT` |
+| N3 | A reader behind retention, beyond a fork or before an unreproduced quarantine gets error 1236, never a gap. (binlog-source.md) | `BinlogFaultsIT`; profile `features` allows only the first |
+| N4 | A snapshot at a binlog address loses no change, and its read lock blocks nobody. (binlog-source.md) | `BinlogSourceIT`, `BinlogFaultsIT` |
+| N5 | Only a replication account logs in, and only there. A slow login or a stalled reader loses its connection. (binlog-source.md) | `BinlogSourceIT`, `BinlogFaultsIT`, `ReaderSocketTest` |
+
+### Moves, observers and the topology
+
+| Id | Promise | Check |
+| --- | --- | --- |
+| V1 | A move loses no write and gives no wrong answer, and finishes after the kill, pause or partition of a participant. (moves.md) | `MoveFaultIT`, `MoveIT`, `MoveSimulationTest`. Only the simulation partitions the new machine during its move |
+| V2 | The previous machine, with its disk and file, neither votes nor gives a wrong answer. (topology.md) | `MoveFaultIT`, `MoveIT`, `TopologyIT` |
+| V3 | Of two concurrent moves of one voter or to one machine, the second is refused. (moves.md) | `MoveSimulationTest` |
+| V4 | Clients, gateways and HAProxy follow moved machines and added shards, and start no added shard at `latest`. (topology.md) | `MoveFaultIT`, `TopologyIT`, `BundleMoveIT`, `TopologyDiscoveryTest` |
+| V5 | No write, read, event or failover of another shard waits for shard 0. (topology.md) | Promise 6 in the profiles of two shards; `TopologyIT`, `GatewayPoolIT` |
+| V6 | An invalid or concurrent change of the topology or of `config set` changes nothing. (topology.md, configuration.md) | `TopologyIT`, `ConfigCommandsIT`, `TopologySimulationTest` |
+| O1 | An observer keeps a replica's promises, and no commit, failover or retention waits for it. (observers.md) | Profiles `observers` and `features`; `ObserverSimulationTest` |
+| O2 | An observer with an old or empty disk, or behind retention, serves again by itself. (observers.md) | The same profiles; `ObserverIT` |
+| O3 | An observer with a discarded write stops and keeps its data, and its rows never decide a repair. (observers.md) | `ObserverIT` |
+| O4 | `nodes promote` forks the shard from an observer, and the lost voters stay out. (observers.md) | `ObserverPromotionIT`, `ObserverIT`. None with a fault at each step |
+
+### Zones, handovers and pools
+
+| Id | Promise | Check |
+| --- | --- | --- |
+| Z1 | A shard survives the loss of a zone. (zones.md) | Profile `zones` |
+| Z2 | Primaries return to their preferred zones, only while the shard is healthy and no hold applies. (zones.md) | Profile `zones`; `PrimaryPlacementIT`, `PlacementSimulationTest` |
+| Z3 | The primary role leaves a slow machine, at most 30 times an hour, and loses no write. (operating.md) | Profile `slow`; `SlowPrimaryIT`, `SlowPrimaryPolicyTest`, `StolenCoresSimulationTest` |
+| Y7 | A consumer uses its zone's pool, then another zone's, then the replicas, with no gap or duplicate. (gateways.md) | Profile `pools`; `GatewayPoolIT` |
+| Y8 | A gateway moves its consumers before it stops, and a dead one leaves the topology after 10 s. (gateways.md) | Profile `pools`; `GatewayRegistrationSimulationTest` |
+| Y9 | The gateways' key allows no operator request, and shows no MySQL account. (gateways.md) | `GatewayPoolIT` |
+| U15 | `rolling-restart --parallel` restarts several shards at once. (operating.md) | `PrimaryPlacementIT`. None under recorded load |
+
+### Archive
+
+| Id | Promise | Check |
+| --- | --- | --- |
+| A12 | The archive follows the surviving log through failovers, and its restore equals the primary. (archive.md) | Profiles `archive` and `features`; `ClusterArchiveIT`, `ArchiverTest` |
+| A13 | `restore` stops exactly at a token or time. (archive.md) | `PointInTimeRestoreIT`, `RestorePlanTest` |
+| A14 | A damaged unit, a gap, a discarded token or a target inside a quarantine is refused, and leaves no data. (archive.md) | `PointInTimeRestoreIT`, `ClusterArchiveIT`, `UnitFormatTest` |
+| A15 | No commit waits for the archive, and voters keep what it lacks up to twice the retention. (archive.md) | `ClusterArchiveIT`, `RetentionGuardTest` |
+| A16 | Pruning keeps every target within `archive.retention`, and another cluster writes and deletes nothing there. (archive.md) | `ShardArchiveTest` |
+| A17 | After exit status 0, `archive --once` has every earlier acknowledged write, unless it printed a gap. (archive.md) | `ArchiveIT` |
+
+### Overload, quarantine and clients
+
+| Id | Promise | Check |
+| --- | --- | --- |
+| L15 | Overload delays events without errors: commits go first, then live consumers, replays and snapshots. (overload.md) | `AdmissionControllerTest`, on a model. None recorded under faults |
+| L16 | A key over its quota gets later events, and beyond a second's worth `OVERLOADED`. (overload.md) | `OverloadIT` |
+| L17 | The throttle check refuses while flow control limits commits or a replica has a backlog. (overload.md) | `OverloadIT`, `JobThrottleTest` |
+| W15 | One lagging replica does not slow commits. This narrows W13. (flow-control.md) | `FlowPolicyTest`, `LaggingReplicasIT` |
+| Q16 | A quarantine covers every table that can differ, and not its unaffected relatives. (quarantine.md) | Profiles `sql` and `repair`; `NarrowQuarantineIT` |
+| D19 | DDL logs only the changed tables' part of the catalog. (replication.md) | `IncrementalCatalogIT`, `CatalogChangeTest`; every profile's random DDL |
+| T15 | A new `writer` login lacks `LOCK TABLES`, and an `admin` login can see and kill sessions. (security.md) | `AccountsIT` |
+| K9 | The connector supports `exactly.once.support=required`. (kafka-connect.md) | None with Kafka's transactions |
+| P9 | A Python group has dead letters, and does not use the primary because replicas are slow. (python.md) | `PythonClientIT` |

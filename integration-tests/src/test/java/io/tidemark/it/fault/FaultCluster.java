@@ -3,6 +3,7 @@ package io.tidemark.it.fault;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.it.injection.LoopDisk;
 import io.tidemark.it.injection.ProxyNetwork;
+import io.tidemark.it.support.Gateways;
 import io.tidemark.it.support.TestCluster;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.HostPort;
@@ -31,6 +32,7 @@ final class FaultCluster implements AutoCloseable {
   private final Map<String, LoopDisk> disks = new HashMap<>();
   private final List<FaultGateway> gateways = new ArrayList<>();
   private final List<ClientConfig.Gateway> gatewayAddresses = new ArrayList<>();
+  private final List<ClientConfig.Node> gatewayHttpServers = new ArrayList<>();
   private final TestCluster cluster;
   private ClientConfig clientConfig;
   private boolean hasPools;
@@ -70,7 +72,8 @@ final class FaultCluster implements AutoCloseable {
 
   /**
    * Starts two gateways, and routes the binary and MySQL connections between clients, gateways and
-   * nodes through proxies. HTTP stays direct, so that the observers still reach every node.
+   * nodes through proxies. HTTP stays direct, so that the observers still reach every node. If the
+   * nodes use TLS, so do the gateways, which then also serve HTTP.
    */
   void startClientNetwork(List<String> gatewayJavaOptions)
       throws IOException, InterruptedException {
@@ -78,11 +81,26 @@ final class FaultCluster implements AutoCloseable {
     for (String id : List.of("gateway-a", "gateway-b")) {
       Path configFile = Files.createTempFile(cluster.getDirectory(), id, ".json");
       Files.writeString(configFile, addClientProxies(id).toJson());
-      FaultGateway gateway = new FaultGateway(id, configFile, gatewayJavaOptions);
+      boolean usesTls = clientConfig.getNodes(0).get(0).usesTls();
+      String[] options = usesTls ? prepareTlsGateway(id) : new String[0];
+      FaultGateway gateway = new FaultGateway(id, configFile, gatewayJavaOptions, options);
       gateways.add(gateway);
       gatewayAddresses.add(
-          new ClientConfig.Gateway(addProxy(CLIENTS_ID, id, gateway.getAddress()), false));
+          new ClientConfig.Gateway(addProxy(CLIENTS_ID, id, gateway.getAddress()), usesTls));
     }
+  }
+
+  /** Returns the gateways that serve HTTP. Only their id and URL are valid. */
+  List<ClientConfig.Node> getGatewayHttpServers() {
+    return gatewayHttpServers;
+  }
+
+  /** Makes new Raft connections use proxies again, after a move has removed a voter's. */
+  void renewProxies() throws IOException {
+    ClusterConfig config = cluster.getConfig();
+    config
+        .mapNodes(node -> addProxies(config, node))
+        .save(cluster.getLocalCluster().getDirectory().getConfigFile());
   }
 
   List<FaultGateway> getGateways() {
@@ -150,6 +168,16 @@ final class FaultCluster implements AutoCloseable {
       }
     }
     return node.withRaftAddresses(addresses);
+  }
+
+  /** Issues a certificate and reserves an HTTP port, and returns the options for both. */
+  private String[] prepareTlsGateway(String id) throws IOException, InterruptedException {
+    Path directory = cluster.getDirectory().resolve(id);
+    Gateways.issueCertificate(cluster, directory);
+    int httpPort = TestPorts.reservePort();
+    String address = "127.0.0.1:" + httpPort;
+    gatewayHttpServers.add(new ClientConfig.Node(id, address, "https://" + address, address));
+    return new String[] {"--certificates=" + directory, "--http-port=" + httpPort};
   }
 
   private ClientConfig addClientProxies(String sourceId) {

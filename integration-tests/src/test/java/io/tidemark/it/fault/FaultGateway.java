@@ -66,9 +66,10 @@ final class FaultGateway implements AutoCloseable {
     } else {
       process = startProcess();
     }
+    boolean usesTls = poolOptions.stream().anyMatch(option -> option.startsWith("--certificates"));
     ClientConfig config =
         ClientConfig.load(upstreamConfigFile)
-            .withGateways(List.of(new ClientConfig.Gateway(address, false)));
+            .withGateways(List.of(new ClientConfig.Gateway(address, usesTls)));
     try (TidemarkClient client = TidemarkClient.connect(config);
         Subscription subscription = client.subscribe(SubscriptionRequest.builder().build())) {
       subscription.whenStarted().get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);

@@ -24,7 +24,9 @@ enum FaultProfile {
   /** One shard, whose primary returns to its preferred zone after 1 s. */
   ZONES,
   /** Each shard has an observer at a round trip of 80 ms. */
-  OBSERVERS;
+  OBSERVERS,
+  /** One shard with an observer, TLS, an archive and a {@link FeatureLoad}. */
+  FEATURES;
   private static final int SHARD_COUNT = 2;
   private static final int RATE_PER_SECOND = 200;
   private static final double PRODUCTION_RATE_PER_SECOND = 1458;
@@ -55,6 +57,9 @@ enum FaultProfile {
               .toList());
     }
     List<Scenario> scenarios = new ArrayList<>();
+    if (this == FEATURES) {
+      scenarios.addAll(ObserverScenarios.listAll());
+    }
     if (this != CLIENTS) {
       scenarios.addAll(Scenarios.listAll());
     }
@@ -102,6 +107,15 @@ enum FaultProfile {
                   "unlogged_sql_reads",
                   "unlogged_snapshot_batches");
           case ARCHIVE -> List.of("counter_reads", "restored_tables");
+          case FEATURES ->
+              List.of(
+                  "counter_reads",
+                  "restored_tables",
+                  "delta_events",
+                  "node_unchanged_rows",
+                  "gateway_unchanged_rows",
+                  "node_zstd_saved_bytes",
+                  "gateway_zstd_saved_bytes");
           default -> List.of("counter_reads");
         });
     if (!hasExtendedChecks()) {
@@ -139,15 +153,18 @@ enum FaultProfile {
         cluster.startClientNetwork(listJavaOptions());
         run.enableExtendedChecks();
       }
-      if (this == ARCHIVE) {
+      if (this == ARCHIVE || this == FEATURES) {
         run.enableArchiveCheck();
+      }
+      if (this == FEATURES) {
+        run.enableFeatureChecks();
       }
       return run.runScenarios(scenarios);
     }
   }
 
   private int getShardCount() {
-    return this == ZONES ? 1 : SHARD_COUNT;
+    return this == ZONES || this == FEATURES ? 1 : SHARD_COUNT;
   }
 
   private boolean hasExtendedChecks() {
@@ -167,10 +184,14 @@ enum FaultProfile {
     if (hasExtendedChecks()) {
       builder.nodeJavaOptions(listJavaOptions().toArray(String[]::new));
     }
-    if (this == OBSERVERS) {
+    if (this == FEATURES) {
+      // Events are compressed only over TLS.
+      builder.clientTls();
+    }
+    if (this == OBSERVERS || this == FEATURES) {
       builder.configure(ObserverScenarios::addObservers);
     }
-    if (this == ARCHIVE) {
+    if (this == ARCHIVE || this == FEATURES) {
       ArchiveCheck.enableArchive(builder);
     }
     if (this == ZONES) {

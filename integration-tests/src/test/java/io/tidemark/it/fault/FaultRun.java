@@ -97,6 +97,7 @@ final class FaultRun {
   private final Map<HistoryRecord.Fault, Injection> injections = new HashMap<>();
   private boolean hasExtendedChecks;
   private boolean hasArchiveCheck;
+  private boolean hasFeatureChecks;
   private FaultWrapper wrapper =
       (scenario, roles, injector) -> {
         injector.injectFault();
@@ -118,6 +119,11 @@ final class FaultRun {
   /** Adds {@link Observers#startExtendedObservers}, and {@link DerivedTables} on the last shard. */
   void enableExtendedChecks() {
     hasExtendedChecks = true;
+  }
+
+  /** Adds a {@link FeatureLoad}, which requires a single shard. */
+  void enableFeatureChecks() {
+    hasFeatureChecks = true;
   }
 
   void setWrapper(FaultWrapper wrapper) {
@@ -277,13 +283,18 @@ final class FaultRun {
     try (SchemaChurn churn = new SchemaChurn(cluster, 0, settings.seed());
         CounterTable counters = new CounterTable(faultCluster, 0, settings.seed());
         DerivedTables derivedTables =
-            hasExtendedChecks
-                ? new DerivedTables(faultCluster, settings.countShards() - 1)
+            hasExtendedChecks ? new DerivedTables(faultCluster, settings.countShards() - 1) : null;
+        FeatureLoad features =
+            hasFeatureChecks
+                ? new FeatureLoad(faultCluster, cluster.getConfig()::getNodes, settings.seed())
                 : null) {
       for (Scenario scenario : scenarios) {
         // That scenario expects an event at every position, and XA PREPARE has none.
         counters.setXaEnabled(!scenario.name().equals("stalled-consumer"));
         injectFault(scenario, history);
+      }
+      if (features != null) {
+        counts.putAll(features.verifyHistory());
       }
       if (derivedTables != null) {
         counts.putAll(derivedTables.verifyAnswers());
