@@ -21,6 +21,7 @@ from machine import (
     has_pools,
     list_server_processes,
     send_signal,
+    stop_server,
 )
 from profiling import profile_machine
 
@@ -105,6 +106,16 @@ def run_outage(machine: Machine, arguments: argparse.Namespace) -> None:
         machine.start_server()
 
 
+def run_restart(machine: Machine, arguments: argparse.Namespace) -> None:
+    """From --at, restarts one server of --hosts per --interval, with the programs of --release."""
+    hosts = arguments.hosts.split(",")
+    if machine.host in hosts:
+        sleep_until(arguments.at + hosts.index(machine.host) * arguments.interval)
+        stop_server()
+        machine.install_programs(arguments.release)
+        machine.start_server()
+
+
 def run_slowdown(machine: Machine, arguments: argparse.Namespace) -> None:
     """From --at for --duration, stops the servers of --hosts for a part of every 100 ms."""
     if machine.host in arguments.hosts.split(","):
@@ -184,6 +195,7 @@ STEPS: dict[str, tuple[Step, dict[str, type]]] = {
         {"name": str, "port": int, "--options": str, "--worker-options": str, "--gateways": bool},
     ),
     "outage": (run_outage, {"--zone": str, "--at": int, "--duration": int}),
+    "restart": (run_restart, {"--hosts": str, "--at": int, "--interval": int, "--release": str}),
     "slowdown": (
         run_slowdown,
         {"--hosts": str, "--stopped-ms": int, "--at": int, "--duration": int},

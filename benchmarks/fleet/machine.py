@@ -1,6 +1,7 @@
 """One machine of a fleet, and the server process that it runs."""
 
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -46,14 +47,19 @@ class Machine:
 
     def install_release(self, name: str, data_directory: Path) -> None:
         """Replaces the installed release, and deletes the data of its cluster."""
-        release = self.bundle / "releases" / name
         for directory in (STATE_DIRECTORY, data_directory):
             shutil.rmtree(directory, ignore_errors=True)
             directory.mkdir(parents=True)
         NODE_DATA_DIRECTORY.symlink_to(data_directory)
-        shutil.copytree(release, RELEASE_DIRECTORY)
-        (RELEASE_DIRECTORY / "cluster").rename(CLUSTER_DIRECTORY)
+        self.install_programs(name)
+        shutil.copytree(self.bundle / "releases" / name / "cluster", CLUSTER_DIRECTORY)
         subprocess.run(["chmod", "-R", "go-rwx", CLUSTER_DIRECTORY], check=True)
+
+    def install_programs(self, name: str) -> None:
+        """Replaces the installed release, and keeps the cluster's files and data."""
+        shutil.rmtree(RELEASE_DIRECTORY, ignore_errors=True)
+        for part in ("bin", "conf", "lib"):
+            shutil.copytree(self.bundle / "releases" / name / part, RELEASE_DIRECTORY / part)
 
     def start_server(self) -> None:
         bundles = CLUSTER_DIRECTORY / "bundles"
@@ -91,6 +97,13 @@ def list_server_processes() -> list[int]:
     for pid in pids:
         pids.extend(children_by_parent.get(pid, []))
     return pids
+
+
+def stop_server() -> None:
+    """Sends SIGTERM to this machine's node or gateway, and waits for its exit."""
+    with suppress(ProcessLookupError), os.fdopen(os.pidfd_open(int(PID_FILE.read_text()))) as pidfd:
+        signal.pidfd_send_signal(pidfd.fileno(), signal.SIGTERM)
+        select.select([pidfd], [], [])
 
 
 def send_signal(pids: list[int], signal_number: signal.Signals) -> None:
