@@ -228,3 +228,8 @@ The previous build did not run on these machines, so the changes' share of the g
 2. A starved machine that a quorum cannot avoid. No variant of the commit path raised its rate ([starved-commits.md](starved-commits.md)).
 3. A handover's pause, most of which is the writers' TLS handshakes ([switchover-pause.md](switchover-pause.md)).
 4. For `mixed`, consumers that are behind a gateway's memory ([starved-fan-out.md](starved-fan-out.md)).
+
+## Restarts, the upgrade and slow machines on a twelfth
+
+**Question.** At the peak rate per shard, with TLS and 300 consumers on separate machines: does e2265c8d upgrade by a rolling restart while its clients go on?
+What do a rolling restart, a slow primary and a slow gateway cost? One machine cannot tell, because the servers there share their cores with 300 consumers. This also rehearses the model's other patterns for the full size.
