@@ -233,3 +233,7 @@ The previous build did not run on these machines, so the changes' share of the g
 
 **Question.** At the peak rate per shard, with TLS and 300 consumers on separate machines: does e2265c8d upgrade by a rolling restart while its clients go on?
 What do a rolling restart, a slow primary and a slow gateway cost? One machine cannot tell, because the servers there share their cores with 300 consumers. This also rehearses the model's other patterns for the full size.
+
+## `mixed` on a twelfth with enough gateways
+
+**Question.** With the gateways and consumer machines that its bytes need, about 650 MB/s per shard, does `mixed` stay live without a failed read? What takes its time? One machine cannot carry that load.
