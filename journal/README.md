@@ -1,110 +1,134 @@
 # Design journal
 
-Each file records one problem, the options that were tried with their numbers, and the choice. Entries describe the code of their time; [docs/](../README.md#documentation) describes today's.
+Each file records one problem, the options that were tried with their numbers, and the choice. Entries describe the code of their time; [docs/](../README.md#documentation) describes today's. The developers, testers and reviewers that entries mention are models.
 
 Start with the [overall design](decisions/overall-design.md). The [promises](promises.md) are listed with their checks, their [exceptions](bugs/exceptions.md) with a verdict each, and suspected faults as [leads](bugs/leads.md).
 
 ## Decisions
 
-- [Accepting every statement](decisions/accepting-every-statement.md)
-- [Checking every answer](decisions/answer-checking.md)
-- [Merging API keys between shards](decisions/api-key-merging.md)
-- [Where service keys live](decisions/api-key-storage.md)
-- [Snapshots and replays beside live consumers](decisions/background-pacing.md)
-- [Verifying backups and adoptions](decisions/backups-and-adoption-checks.md)
+### Overall design and the main job
+
+- [Overall design](decisions/overall-design.md)
 - [The baseline commit](decisions/baseline.md)
-- [Batched cache reads](decisions/batched-reads.md)
-- [Capturing the binlog and the catalog](decisions/binlog-capture.md)
-- [Other tables' delay behind a bulk transaction](decisions/bulk-transaction-delay.md)
-- [The row cache ahead of MySQL](decisions/cache-ahead-of-mysql.md)
-- [One cache effect, and what the cache may conclude from the log](decisions/cache-effects.md)
-- [A new process that catches up once](decisions/catch-up.md)
-- [Reads that overlay the log on MySQL](decisions/change-overlay.md)
-- [Catching up from far behind](decisions/client-backpressure.md)
-- [The client's Netty and Jackson](decisions/client-dependencies.md)
-- [Compact frames](decisions/compact-frames.md)
-- [The cost of a read-back on gateways and consumers](decisions/hot-path.md)
-- [Row filters and column selection](decisions/selections.md)
-- [Column lists on API keys](decisions/column-lists.md)
-- [Current tokens](decisions/current-tokens.md)
-- [Choosing a replica, and hedged reads](decisions/client-routing.md)
-- [Gateway pools](decisions/gateway-pools.md)
-- [The fan-out on starved machines](decisions/starved-fan-out.md)
-- [Routing by measured delay](decisions/routing-by-delay.md)
-- [Commit stalls](decisions/commit-stalls.md)
-- [Comparing and repairing copies](decisions/compare-and-repair.md)
-- [Consumer groups without a coordinator](decisions/consumer-groups.md)
-- [Settings without copied files](decisions/config-overrides.md)
-- [Changing credentials on a running cluster](decisions/credential-changes.md)
-- [Debezium compatibility and failed shards in the Kafka connector](decisions/debezium-compatibility.md)
-- [What random SQL found on a whole cluster](decisions/differential-test.md)
-- [When a leader loses its term, and how long an election takes](decisions/election-timing.md)
-- [Event delivery: tail, replay and large rows](decisions/event-delivery.md)
-- [Failover history, lag in seconds and a lost node in the console](decisions/failover-history.md)
-- [Containing failures of tasks, shards and connections](decisions/failure-containment.md)
-- [Gaps in the fence and in GTID recovery](decisions/fencing-gaps.md)
-- [Separate machines, and direct connections against gateways](decisions/fleet.md)
-- [Flow control, clones and a stalled disk](decisions/flow-control.md)
-- [Commits through a lost zone, slow replicas and restarts](decisions/lost-zone.md)
-- [Primaries return to their zones](decisions/primary-placement.md)
-- [Flush pacing](decisions/flush-pacing.md)
-- [Pacing by the link's delay](decisions/link-pacing.md)
-- [Packets, rounds and CPU of a commit](decisions/commit-path.md)
-- [Commits and the applier on machines whose cores are withheld](decisions/starved-commits.md)
-- [A log that may have lost writes forks into a new history](decisions/forks.md)
-- [Garbage collection](decisions/garbage-collection.md)
-- [Where a group starts, and what its offset covers](decisions/group-starts.md)
-- [Scheduling a group's handlers](decisions/handler-scheduling.md)
-- [Fairness between API keys on the HTTP listener](decisions/http-fairness.md)
-- [Reading the catalog after DDL](decisions/incremental-catalog.md)
-- [Logging catalog changes](decisions/catalog-changes.md)
-- [Rows that do not fit the heap](decisions/large-row-limits.md)
-- [Start time, and 48 shards on one machine](decisions/launcher-and-local-cluster.md)
-- [The log fetch and the archive's units](decisions/log-fetch.md)
-- [The archive and restore to a point in time](decisions/point-in-time-restore.md)
-- [The committed log as a replication source](decisions/binlog-source.md)
 - [Where the time goes in the main job](decisions/main-job.md)
-- [One memory budget, without collections](decisions/memory-budget.md)
+- [Separate machines, and direct connections against gateways](decisions/fleet.md)
 - [The mixed benchmark](decisions/mixed-benchmark.md)
 - [Why mixed traffic collapses](decisions/mixed-traffic.md)
-- [Two MySQL series](decisions/mysql-versions.md)
-- [Replacing a machine without a membership change](decisions/node-replacement.md)
-- [Observers](decisions/observers.md)
-- [Operating from the manual](decisions/operator-trial.md)
-- [Overall design](decisions/overall-design.md)
-- [Recovering on a saturated link](decisions/overload-recovery.md)
-- [Overload control](decisions/overload-control.md)
-- [Peer capabilities](decisions/peer-capabilities.md)
+- [Garbage collection](decisions/garbage-collection.md)
+- [One memory budget, without collections](decisions/memory-budget.md)
+- [Start time, and 48 shards on one machine](decisions/launcher-and-local-cluster.md)
+- [Containing failures of tasks, shards and connections](decisions/failure-containment.md)
+
+### Log, commits and failover
+
+- [Fitting JRaft to a long, directly readable log](decisions/raft-integration.md)
+- [What a Raft entry costs](decisions/raft-hand-offs.md)
+- [Capturing the binlog and the catalog](decisions/binlog-capture.md)
+- [Packets, rounds and CPU of a commit](decisions/commit-path.md)
+- [Commit stalls](decisions/commit-stalls.md)
+- [Commits and the applier on machines whose cores are withheld](decisions/starved-commits.md)
 - [A primary without fsync](decisions/primary-without-fsync.md)
-- [The Python client](decisions/python-client.md)
+- [Role state machine](decisions/role-state-machine.md)
+- [When a leader loses its term, and how long an election takes](decisions/election-timing.md)
+- [Gaps in the fence and in GTID recovery](decisions/fencing-gaps.md)
+- [The recovery rule needs two rounds of reports](decisions/recovery-rule.md)
+- [A log that may have lost writes forks into a new history](decisions/forks.md)
+- [Peer capabilities](decisions/peer-capabilities.md)
+- [A slow primary hands over](decisions/slow-primary.md)
+- [The pause of a switchover](decisions/switchover-pause.md)
+- [Primaries return to their zones](decisions/primary-placement.md)
+- [Commits through a lost zone, slow replicas and restarts](decisions/lost-zone.md)
+- [Flow control, clones and a stalled disk](decisions/flow-control.md)
+
+### Replicas and equal copies
+
+- [Accepting every statement](decisions/accepting-every-statement.md)
+- [Rewriting row transactions for the applier](decisions/transaction-rewriter.md)
+- [State that row events do not carry](decisions/state-outside-row-events.md)
+- [The cost of applying and tracking transactions](decisions/replica-apply-cost.md)
+- [XA transactions on replicas without a binlog](decisions/xa-on-replicas.md)
+- [Reading the catalog after DDL](decisions/incremental-catalog.md)
+- [Logging catalog changes](decisions/catalog-changes.md)
 - [Quarantining tables](decisions/quarantine.md)
 - [Quarantining only what can differ](decisions/narrow-quarantines.md)
-- [What a Raft entry costs](decisions/raft-hand-offs.md)
-- [Fitting JRaft to a long, directly readable log](decisions/raft-integration.md)
-- [Simple consumers after a pause](decisions/read-ahead.md)
-- [The recovery rule needs two rounds of reports](decisions/recovery-rule.md)
-- [Reads of related rows](decisions/related-reads.md)
-- [The cost of applying and tracking transactions](decisions/replica-apply-cost.md)
-- [Role state machine](decisions/role-state-machine.md)
+- [Comparing and repairing copies](decisions/compare-and-repair.md)
+- [Two MySQL series](decisions/mysql-versions.md)
+
+### Reads and the row cache
+
 - [The row cache](decisions/row-cache.md)
+- [The row cache ahead of MySQL](decisions/cache-ahead-of-mysql.md)
+- [One cache effect, and what the cache may conclude from the log](decisions/cache-effects.md)
+- [Reads that overlay the log on MySQL](decisions/change-overlay.md)
+- [Batched cache reads](decisions/batched-reads.md)
+- [Reads of related rows](decisions/related-reads.md)
+- [Equal related reads share one miss](decisions/shared-misses.md)
 - [Replays whose rows have left the cache](decisions/uncached-replays.md)
 - [One row encoding for events, the cache and SQL](decisions/row-encoding.md)
 - [Keys, cascades and tokens that identify the right rows](decisions/row-identity.md)
-- [Can the tests fail?](decisions/safety-removals.md)
-- [MySQL logins for services](decisions/service-accounts.md)
-- [One declaration per setting](decisions/setting-declarations.md)
-- [A large transaction beside other shards](decisions/shard-isolation.md)
+- [Current tokens](decisions/current-tokens.md)
+- [Rows that do not fit the heap](decisions/large-row-limits.md)
+
+### Event delivery and gateways
+
+- [Event delivery: tail, replay and large rows](decisions/event-delivery.md)
 - [One delivery path, and large transactions that others skip](decisions/shared-delivery.md)
-- [Equal related reads share one miss](decisions/shared-misses.md)
-- [A slow primary hands over](decisions/slow-primary.md)
-- [The pause of a switchover](decisions/switchover-pause.md)
+- [Other tables' delay behind a bulk transaction](decisions/bulk-transaction-delay.md)
+- [A large transaction beside other shards](decisions/shard-isolation.md)
+- [Flush pacing](decisions/flush-pacing.md)
+- [Pacing by the link's delay](decisions/link-pacing.md)
+- [Snapshots and replays beside live consumers](decisions/background-pacing.md)
+- [Overload control](decisions/overload-control.md)
+- [Recovering on a saturated link](decisions/overload-recovery.md)
+- [Fairness between API keys on the HTTP listener](decisions/http-fairness.md)
 - [Snapshots without locks](decisions/snapshots.md)
-- [State that row events do not carry](decisions/state-outside-row-events.md)
-- [The topology is stored in the cluster](decisions/topology.md)
-- [Rewriting row transactions for the applier](decisions/transaction-rewriter.md)
-- [Subscriptions that name an unknown table](decisions/unknown-tables.md)
+- [Row filters and column selection](decisions/selections.md)
 - [Shape of the binary protocol](decisions/wire-protocol.md)
-- [XA transactions on replicas without a binlog](decisions/xa-on-replicas.md)
+- [Compact frames](decisions/compact-frames.md)
+- [Gateway pools](decisions/gateway-pools.md)
+- [The cost of a read-back on gateways and consumers](decisions/hot-path.md)
+- [The fan-out on starved machines](decisions/starved-fan-out.md)
+
+### Clients and consumer groups
+
+- [Choosing a replica, and hedged reads](decisions/client-routing.md)
+- [Routing by measured delay](decisions/routing-by-delay.md)
+- [Catching up from far behind](decisions/client-backpressure.md)
+- [The client's Netty and Jackson](decisions/client-dependencies.md)
+- [A new process that catches up once](decisions/catch-up.md)
+- [Simple consumers after a pause](decisions/read-ahead.md)
+- [Subscriptions that name an unknown table](decisions/unknown-tables.md)
+- [Consumer groups without a coordinator](decisions/consumer-groups.md)
+- [Where a group starts, and what its offset covers](decisions/group-starts.md)
+- [Scheduling a group's handlers](decisions/handler-scheduling.md)
+- [The Python client](decisions/python-client.md)
+- [Debezium compatibility and failed shards in the Kafka connector](decisions/debezium-compatibility.md)
+
+### Operations and security
+
+- [The topology is stored in the cluster](decisions/topology.md)
+- [Replacing a machine without a membership change](decisions/node-replacement.md)
+- [Moves](decisions/moves.md)
+- [Observers](decisions/observers.md)
+- [Settings without copied files](decisions/config-overrides.md)
+- [One declaration per setting](decisions/setting-declarations.md)
+- [Verifying backups and adoptions](decisions/backups-and-adoption-checks.md)
+- [The log fetch and the archive's units](decisions/log-fetch.md)
+- [The archive and restore to a point in time](decisions/point-in-time-restore.md)
+- [The committed log as a replication source](decisions/binlog-source.md)
+- [Where service keys live](decisions/api-key-storage.md)
+- [Merging API keys between shards](decisions/api-key-merging.md)
+- [Column lists on API keys](decisions/column-lists.md)
+- [MySQL logins for services](decisions/service-accounts.md)
+- [Changing credentials on a running cluster](decisions/credential-changes.md)
+- [Failover history, lag in seconds and a lost node in the console](decisions/failover-history.md)
+- [Operating from the manual](decisions/operator-trial.md)
+
+### Testing
+
+- [Checking every answer](decisions/answer-checking.md)
+- [What random SQL found on a whole cluster](decisions/differential-test.md)
+- [Can the tests fail?](decisions/safety-removals.md)
 
 ## Bugs
 
@@ -286,4 +310,3 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [A write without BEGIN causes a failover](bugs/write-without-begin.md)
 - [The cascade of an XA transaction matched a surviving child](bugs/xa-cascade-matches-surviving-child.md)
 - [An XA transaction gave other events after a failover](bugs/xa-events-after-failover.md)
-- [Moves](decisions/moves.md)

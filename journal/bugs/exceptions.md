@@ -1,10 +1,10 @@
 # Verdicts on the manual's exceptions
 
-X1 to X51 are the exceptions that the manual made at 80b3936, and X52 to X74 are its contradictions. [promises.md](../promises.md) has the brief's promises.
+X1 to X51 are the exceptions that the manual made at 80b3936, and X52 to X74 are its contradictions. [promises.md](../promises.md) has the required promises.
 The verdicts come from reading the code, the tests and the manual; no test was run for this page.
 
 - **Fixed** names the test, or for a contradiction the page that was corrected.
-- **Outside** the brief's promises: two lost copies, an administrator who bypasses the log, or a delay or refusal that the brief allows.
+- **Outside** the required promises: two lost copies, an administrator who bypasses the log, or a delay or refusal that the requirements allow.
 - **Open** names the attempt, or says that none was made. No open row has an expected-failure test unless it names one.
 
 | Id | What it is | Verdict |
@@ -24,7 +24,7 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X13 | An unindexed virtual column differs between an event and a read | **Open**: [reproduced on plain MySQL, without a cure](mysql-defects-without-a-cure.md). Expected failure: `KnownIssuesIT.readsTheEventsValueOfAVirtualColumn` |
 | X14 | A quarantined copy becomes primary and answers without acknowledged changes | **Fixed**: `InexactPromotionIT`, `QuarantineSimulationTest`. A leader of an earlier release still promotes itself |
 | X15 | `READ UNCOMMITTED`, and SQL on a replica without a wait, see unsaved or differing rows | **Outside**: those reads carry no token |
-| X16 | After DDL removes a table or key, `readRow(event)` returns the event's image, and a group skips the event | **Fixed** for groups: `ReadBackIT.groupSkipsNoEventOfARenamedTable`. **Outside** for the image: it is the token's own write, which the brief allows. [Throwing was tried and undone](read-back-of-removed-table.md) |
+| X16 | After DDL removes a table or key, `readRow(event)` returns the event's image, and a group skips the event | **Fixed** for groups: `ReadBackIT.groupSkipsNoEventOfARenamedTable`. **Outside** for the image: it is the token's own write, which the requirements allow. [Throwing was tried and undone](read-back-of-removed-table.md) |
 | X17 | Keyless tables, views, ambiguous encodings, oversized rows and `INTERNAL` give permanent read errors | **Fixed** for `INTERNAL`: `HttpServerTest.unexpectedFailureOfAReadIsRetryable`. For encodings the manual was outdated: `KeyConversionIT` reads both forms of a `cp932` character. **Outside** for keyless tables and views, which have no key to read. **Open** for oversized rows: no retry can succeed until the heap grows |
 | X18 | A response's token is only an upper bound | **Outside**: the row is at or after the request's token |
 | X19 | An unlogged change is lost if the primary is lost before its repair | **Fixed** for [a crash or a stop](crash-marks-all-copies.md), with the two exceptions listed there (`InexactPromotionIT`, `RecoveryPointIT`). **Open** for the loss of the primary's disk, after which the shard waits for `force-promote` (`LostExactCopyIT`). A change without a trace is lost silently (`KnownRecoveryIssuesIT.unloggedChangeSurvivesTheLossOfThePrimary`) |
@@ -39,9 +39,9 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X28 | A clone deletes the old data first on a small disk | **Fixed** for data that may hold the only version of a write: `ReturningNodeIT.neitherServesNorDeletesDiscardedWritesWhoseGtidsWereReused`. Corrupt or outdated data is still deleted first |
 | X29 | A scheduled event that is due while there is no primary is skipped | **Outside**: no write was acknowledged |
 | X30 | A restore erases offsets, and a restore of all shards erases keys and accounts | **Outside**: all copies are lost. **Fixed** for a group that skipped the events of a restored, trimmed shard 0: `GroupOriginTest.restoredAndTrimmedShardDoesNotDecideAlone` |
-| X31 | A consumer behind the retention loses its events | **Outside**: it is refused with `POSITION_EXPIRED`, and the brief sets no retention |
+| X31 | A consumer behind the retention loses its events | **Outside**: it is refused with `POSITION_EXPIRED`, and the requirements set no retention |
 | X32 | With `no_data`, Kafka delivery is at least once only after the first stored offset | **Fixed**: `RecordPollerTest.shardSendsNoRowBeforeItsStartIsStored`. A task that restarts earlier has sent no row, and chooses its start again |
-| X33 | Rows that a cascade or DDL changes have no row events | **Outside**: the brief promises no event per row, and reads are exact |
+| X33 | Rows that a cascade or DDL changes have no row events | **Outside**: the requirements promise no event per row, and reads are exact |
 | X34 | A suspect row's event can have values from before a cascade; undecodable rows give events without values | [**Fixed**](event-before-own-cascade.md) where the log determines the values: `CascadeIT`, `CorrectedEventsIT`. **Open** otherwise. Expected failure: `KnownIssuesIT.eventHasTheValuesAfterChainedCascadesOfItsStatement`. **Outside** for events without values, as X33 |
 | X35 | Rows without a table map quarantine all open tables, and send `cascade` events for unchanged ones | **Fixed**: `QuarantineIT.rowsWithoutTableMapQuarantineOnlyTheWritersTables` |
 | X36 | A repair sends events that no application wrote, with a replica's wrong row as `before` | **Open**: [an attempt](repair-saves-inexact-rows.md) omitted a needed `delete` event. `after` is saved, but `before` may be a row that the primary never had. Expected failure: `KnownRepairIssuesIT.repairSendsNoRowThatWasNeverSaved` |
@@ -52,12 +52,12 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X41 | An internal error stops a shard's events, and an oversized row ends a subscription | **Outside**: a refusal that skips nothing, although it lasts until an operator acts |
 | X42 | With one machine lost and a second rebooted, the shard waits for an operator | **Outside**: two copies have failed |
 | X43 | A failover lasts as long as the backlog and the preparation of XA transactions | **Outside**: a delay |
-| X44 | Shards delay each other through a shared machine, consumer thread, HTTP stream or gateway | **Outside**: no other shard's watermark waits, and the brief gives each node a machine |
+| X44 | Shards delay each other through a shared machine, consumer thread, HTTP stream or gateway | **Outside**: no other shard's watermark waits, and the requirements give each node a machine |
 | X45 | The primary takes reads during a quarantine, and a quarantining replica refuses all waits | **Outside**: a retryable refusal by the replica |
 | X46 | After a node's loss at full load, the other replica barely clears its backlog | **Outside**: a delay. The 48-shard run was not repeated |
 | X47 | Consumers stop without gateways, and a node without a leader refuses service keys | **Outside**: a retryable refusal |
-| X48 | An isolated shard accepts revoked keys and dropped logins | **Open**: [any limit makes a shard depend on the others](isolated-shard-accepts-revoked-key.md). The brief has no promise on access. Expected failure: `AddedShardIT.isolatedShardRefusesARevokedKey` |
-| X49 | One machine's secrets open every shard; data at rest is unencrypted; MySQL's TLS is optional | **Outside**: the brief has no promise on access |
+| X48 | An isolated shard accepts revoked keys and dropped logins | **Open**: [any limit makes a shard depend on the others](isolated-shard-accepts-revoked-key.md). The requirements have no promise on access. Expected failure: `AddedShardIT.isolatedShardRefusesARevokedKey` |
+| X49 | One machine's secrets open every shard; data at rest is unencrypted; MySQL's TLS is optional | **Outside**: the requirements have no promise on access |
 | X50 | Any key sees statuses and metrics, and connections outlive a password | **Outside**, as X49 |
 | X51 | Repair files, and the database of an interrupted `bench`, stay | **Outside**: they only take space |
 | X52 | MySQL's defects were called the only exceptions | **Fixed**: `concepts.md`, `mysql-defects.md` |

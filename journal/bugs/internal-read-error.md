@@ -1,6 +1,6 @@
 # An unexpected failure of a read was not retryable
 
-**Found by** the review of the manual's exceptions. Both listeners turned an unexpected exception into `INTERNAL`, although the brief allows a read only retryable errors.
+**Found by** the review of the manual's exceptions. Both listeners turned an unexpected exception into `INTERNAL`, although the requirements allow a read only retryable errors.
 
 **Fix.** HTTP reads and waits, and the binary listener, answer `UNAVAILABLE`. Making `INTERNAL` itself retryable was rejected: a stream uses it to report a position that it cannot pass.
 

@@ -9,7 +9,7 @@ the event's image. That can be a state in the middle of a transaction, or older 
 dropped one, or an API key without the new name.
 
 **Undone.** Letting `readRow(event)` throw for full events too stopped the consumer of `GroupFaultIT` for good at a replaced primary key. The event's own row is that
-write, which the brief allows, so it is returned as before. It can still be older than an earlier answer.
+write, which the requirements allow, so it is returned as before. It can still be older than an earlier answer.
 
 **Tests.** `ReadBackIT.reportsARemovedTableOrKey` and `groupSkipsNoEventOfARenamedTable`.
 
