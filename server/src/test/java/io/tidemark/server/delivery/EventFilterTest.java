@@ -3,10 +3,7 @@ package io.tidemark.server.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.protocol.ChangeEvent;
-import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.security.Principal;
 import java.util.List;
@@ -59,17 +56,7 @@ class EventFilterTest {
 
   private static boolean isDelivered(String sql, Set<TableName> tables, String permission) {
     TableName database = new TableName("shop", "");
-    var event =
-        new ChangeEvent(
-            new Token(1, 0, 1, 0),
-            Operation.DDL,
-            database,
-            null,
-            null,
-            null,
-            null,
-            sql,
-            new TransactionInfo("", 0, 1));
+    var event = Deliveries.createDdlEvent(new Token(1, 0, 1, 0), database, sql);
     return EventFilter.of(tables, new Principal("service", List.of(permission), false))
         .accepts(database, EventScope.of(event));
   }

@@ -3,9 +3,7 @@ package io.tidemark.server.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.ChangeEvent;
-import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.Token;
-import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.security.Principal;
 import java.util.List;
@@ -65,17 +63,7 @@ class RestrictionTest {
   }
 
   private static String deliverStatement(String sql, String... tablePatterns) {
-    var event =
-        new ChangeEvent(
-            TOKEN,
-            Operation.DDL,
-            new TableName("shop", "orders"),
-            null,
-            null,
-            null,
-            null,
-            sql,
-            new TransactionInfo("", 0, 1));
+    var event = Deliveries.createDdlEvent(TOKEN, new TableName("shop", "orders"), sql);
     var delivery = new Delivery(TOKEN);
     delivery.addAccepted(
         BatchEncoder.encode(List.of(event), TOKEN, EventFormat.BINARY),

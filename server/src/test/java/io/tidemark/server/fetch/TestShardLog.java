@@ -189,24 +189,27 @@ public final class TestShardLog implements LogTransport, Closeable {
     }
   }
 
-  /** Returns a fetcher whose clock advances only while it sleeps, and then runs {@code onSleep}. */
+  /** Returns a fetcher with the clock of {@link #createClock}. */
   public static LogFetcher createFetcher(LogTransport transport, Runnable onSleep) {
-    var clock =
-        new LogFetcher.Clock() {
-          private long timeNs;
+    return new LogFetcher(NODE_IDS, transport, createClock(onSleep), Duration.ofSeconds(2));
+  }
 
-          @Override
-          public long getTimeNs() {
-            return timeNs;
-          }
+  /** Returns a clock that advances only in {@code sleep}, which then runs {@code onSleep}. */
+  public static LogFetcher.Clock createClock(Runnable onSleep) {
+    return new LogFetcher.Clock() {
+      private long timeNs;
 
-          @Override
-          public void sleep(Duration duration) {
-            timeNs += duration.toNanos();
-            onSleep.run();
-          }
-        };
-    return new LogFetcher(NODE_IDS, transport, clock, Duration.ofSeconds(2));
+      @Override
+      public long getTimeNs() {
+        return timeNs;
+      }
+
+      @Override
+      public void sleep(Duration duration) {
+        timeNs += duration.toNanos();
+        onSleep.run();
+      }
+    };
   }
 
   private TestNode connectTo(String nodeId) throws IOException {

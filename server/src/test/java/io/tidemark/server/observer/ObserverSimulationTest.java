@@ -57,20 +57,7 @@ class ObserverSimulationTest {
     /** The payload of every entry that was ever committed. */
     private final Map<EntryId, byte[]> payloadsById = new HashMap<>();
 
-    private final LogFetcher.Clock clock =
-        new LogFetcher.Clock() {
-          private long timeNs;
-
-          @Override
-          public long getTimeNs() {
-            return timeNs;
-          }
-
-          @Override
-          public void sleep(Duration duration) {
-            timeNs += duration.toNanos();
-          }
-        };
+    private final LogFetcher.Clock clock = TestShardLog.createClock(() -> {});
 
     private PersistentLog log;
     private StateTracker tracker;

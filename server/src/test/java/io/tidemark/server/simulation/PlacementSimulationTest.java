@@ -2,7 +2,6 @@ package io.tidemark.server.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.config.SettingsBinder;
@@ -76,24 +75,20 @@ class PlacementSimulationTest {
 
   @Test
   void keepsInvariantsUnderFurtherFaults() {
-    long firstSeed = Long.getLong("simulation.seed", 0);
-    long moveCount =
-        LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.count", 150))
-            .parallel()
-            .map(PlacementSimulationTest::countMovesUnderFaults)
-            .sum();
-    assertThat(moveCount).isGreaterThan(50);
+    Map<String, Long> totals =
+        Schedules.runSchedules(
+            150,
+            (schedule, seed) -> {
+              schedule.drawPlacements();
+              if (seed % 2 == 0) {
+                schedule.drawHazards();
+              }
+            },
+            schedule -> Map.of("moves", countMoves(schedule)));
+    assertThat(totals.get("moves")).isGreaterThan(50);
   }
 
-  private static long countMovesUnderFaults(long seed) {
-    Simulation schedule = new Simulation(seed);
-    schedule.drawPlacements();
-    if (seed % 2 == 0) {
-      schedule.drawHazards();
-    }
-    assertThatCode(schedule::run)
-        .as(() -> "seed " + seed + "\n" + String.join("\n", schedule.scheduler.getTrace()))
-        .doesNotThrowAnyException();
+  private static long countMoves(Simulation schedule) {
     return schedule.scheduler.getTrace().stream().filter(line -> line.contains(MOVE_TRACE)).count();
   }
 

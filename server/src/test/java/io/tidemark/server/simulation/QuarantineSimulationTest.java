@@ -1,7 +1,6 @@
 package io.tidemark.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.NodeRole;
@@ -11,8 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -41,24 +38,14 @@ class QuarantineSimulationTest {
   }
 
   private static void runSchedules(boolean excusesFailedReplay) {
-    long firstSeed = Long.getLong("simulation.seed", 0);
-    Map<String, Long> totals = new ConcurrentSkipListMap<>();
-    LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.count", 300))
-        .parallel()
-        .forEach(
-            seed -> {
-              Simulation schedule = new Simulation(seed);
+    Map<String, Long> totals =
+        Schedules.runSchedules(
+            300,
+            (schedule, seed) -> {
               schedule.excusesFailedReplay = excusesFailedReplay;
               schedule.drawHazards();
-              assertThatCode(schedule::run)
-                  .as(
-                      () ->
-                          "seed " + seed + "\n" + String.join("\n", schedule.scheduler.getTrace()))
-                  .doesNotThrowAnyException();
-              schedule.history.counts.forEach(
-                  (name, count) -> totals.merge(name, count, Long::sum));
-            });
-    System.out.println(totals);
+            },
+            schedule -> Map.of());
     assertThat(totals)
         .containsKeys(
             "applier crashes",

@@ -2,15 +2,12 @@ package io.tidemark.server.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.server.consensus.HandoverStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -26,30 +23,19 @@ class SlowPrimarySimulationTest {
 
   @Test
   void keepsInvariantsUnderFurtherFaults() {
-    long firstSeed = Long.getLong("simulation.seed", 0);
-    Map<String, Long> totals = new ConcurrentSkipListMap<>();
-    LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.count", 300))
-        .parallel()
-        .forEach(
-            seed -> {
-              Simulation schedule = new Simulation(seed);
+    Map<String, Long> totals =
+        Schedules.runSchedules(
+            300,
+            (schedule, seed) -> {
               schedule.drawSlowPrimary();
               if (seed % 2 == 0) {
                 schedule.drawHazards();
               }
-              assertThatCode(schedule::run)
-                  .as(
-                      () ->
-                          "seed " + seed + "\n" + String.join("\n", schedule.scheduler.getTrace()))
-                  .doesNotThrowAnyException();
-              schedule.history.counts.forEach(
-                  (name, count) -> totals.merge(name, count, Long::sum));
-              totals.merge(
-                  "handovers",
-                  (long) requireNonNull(schedule.machines.get(0).node).listHandovers().size(),
-                  Long::sum);
-            });
-    System.out.println(totals);
+            },
+            schedule ->
+                Map.of(
+                    "handovers",
+                    (long) requireNonNull(schedule.machines.get(0).node).listHandovers().size()));
     assertThat(totals.get("handovers")).isPositive();
     assertThat(totals)
         .containsKeys("elections against slow primaries", "flushes of deposed primaries");
