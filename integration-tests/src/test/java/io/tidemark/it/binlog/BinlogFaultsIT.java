@@ -16,6 +16,8 @@ import io.tidemark.protocol.NodeStatus;
 import io.tidemark.server.config.NodeSpec;
 import io.tidemark.server.config.Ports;
 import io.tidemark.server.repair.UnreproducedReporter;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -195,6 +197,31 @@ class BinlogFaultsIT {
       cluster.waitUntil(
           "the stream has ended",
           () -> cluster.readMetric("s0-b", "tidemark_binlog_connections") == 0);
+    }
+  }
+
+  @Test
+  void slowLoginLosesItsConnection() throws Exception {
+    startCluster(TestCluster.builder().setting("binlog.max_connections", 1));
+    try (Socket socket = new Socket()) {
+      socket.connect(readers.getAddress("s0-a").resolve());
+      // The header announces 1,024 bytes, and each byte arrives within the timeout of one read.
+      socket.getOutputStream().write(new byte[] {0, 4, 0, 1});
+      assertThatThrownBy(
+              () -> {
+                for (int byteCount = 0; byteCount < 60; byteCount++) {
+                  socket.getOutputStream().write(0);
+                  Thread.sleep(1000);
+                }
+              })
+          .isInstanceOf(SocketException.class);
+    }
+    try (AdminSession session = readers.openSession("s0-a")) {
+      session.execute(TestCluster.TIMEOUT, "DO 0");
+      Thread.sleep(12_000);
+      assertThat(cluster.readMetric("s0-a", "tidemark_binlog_connections"))
+          .as("connections after the login timeout")
+          .isOne();
     }
   }
 

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.mysql.control.MysqlAccounts;
 import io.tidemark.mysql.protocol.RelayedLogin;
+import io.tidemark.mysql.protocol.RelayedSession;
 import io.tidemark.protocol.task.TaskGuard;
 import io.tidemark.server.apply.ReplicationTask;
 import io.tidemark.server.config.NodeSpec;
@@ -13,8 +14,8 @@ import io.tidemark.server.security.NodeTls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class BinlogServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BinlogServer.class);
   private static final long ACCEPT_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int DEADLINE_CHECK_INTERVAL_MS = 1000;
 
   private final NodeSpec self;
   private final BinlogContext context;
@@ -37,8 +39,8 @@ public final class BinlogServer implements AutoCloseable {
   private final NodeTls tls;
   private final RateLimiter cpuNsLimiter;
   private final Predicate<String> isReplicationAccount;
-  private final ServerSocket listener = new ServerSocket();
-  private final Set<Socket> clientSockets = ConcurrentHashMap.newKeySet();
+  private final ReaderSocket.Listener listener = new ReaderSocket.Listener();
+  private final Set<ReaderSocket> clientSockets = ConcurrentHashMap.newKeySet();
 
   public BinlogServer(
       NodeSpec self,
@@ -63,6 +65,7 @@ public final class BinlogServer implements AutoCloseable {
     } catch (IOException e) {
       throw new IOException("Cannot bind the binlog address " + address + ": " + e.getMessage(), e);
     }
+    listener.setSoTimeout(DEADLINE_CHECK_INTERVAL_MS);
     Gauge.builder("tidemark.binlog.connections", clientSockets, Set::size)
         .description("Open connections to the binlog address")
         .register(registry);
@@ -77,8 +80,11 @@ public final class BinlogServer implements AutoCloseable {
 
   private void acceptConnections() {
     while (!listener.isClosed()) {
+      closeExpiredSockets();
       try {
         admitClient(listener.accept());
+      } catch (SocketTimeoutException e) {
+        LOGGER.trace("No connection to the binlog address", e);
       } catch (IOException e) {
         LOGGER.debug("Cannot accept a connection to the binlog address", e);
         LockSupport.parkNanos(ACCEPT_RETRY_DELAY_NS);
@@ -86,7 +92,18 @@ public final class BinlogServer implements AutoCloseable {
     }
   }
 
-  private void admitClient(Socket client) throws IOException {
+  private void closeExpiredSockets() {
+    for (ReaderSocket client : clientSockets) {
+      String expiry = client.findExpiry(System.nanoTime());
+      if (expiry != null && !client.isClosed()) {
+        LOGGER.info(
+            "Closing the binlog connection of {}: {}", client.getRemoteSocketAddress(), expiry);
+        ReplicationTask.closeQuietly(client);
+      }
+    }
+  }
+
+  private void admitClient(ReaderSocket client) throws IOException {
     if (clientSockets.size() >= settings.maxConnections()) {
       refuseClient(
           client,
@@ -110,7 +127,7 @@ public final class BinlogServer implements AutoCloseable {
     }
   }
 
-  private void serveClient(Socket client) {
+  private void serveClient(ReaderSocket client) {
     try (client;
         Socket server =
             new Socket(
@@ -125,8 +142,9 @@ public final class BinlogServer implements AutoCloseable {
               tls.getLoopbackSocketFactory(),
               !client.getLocalAddress().isLoopbackAddress(),
               isReplicationAccount);
-      new ReaderSession(context, RelayedLogin.logIn(client, server, policy), cpuNsLimiter)
-          .serveCommands();
+      RelayedSession session = RelayedLogin.logIn(client, server, policy);
+      client.completeLogin();
+      new ReaderSession(context, session, cpuNsLimiter).serveCommands();
     } catch (IOException e) {
       LOGGER.debug("The binlog connection of {} ended", client.getRemoteSocketAddress(), e);
     } catch (InterruptedException e) {
