@@ -40,6 +40,9 @@ class MoveFaultIT {
   private static final long SEED = Long.getLong("fault.seed", 1);
   private static final int MOVE_COUNT = Integer.getInteger("fault.count", 8);
 
+  /** From {@link #isCommitNear}. About half of the faults then precede the move's commit. */
+  private static final int MAX_FAULT_DELAY_MS = 1200;
+
   /** Each spare takes the five ports below the lowest ones in use. */
   private static final int SPARE_PORT_COUNT = 5 * MOVE_COUNT;
 
@@ -107,11 +110,10 @@ class MoveFaultIT {
                     "--client-config=" + cluster.getClientConfigFile())
                 .redirectErrorStream(true)
                 .redirectOutput(outputFile.toFile()));
-    // The command commits the move within two seconds after that.
     cluster.waitUntil(
         "the new machine serves, and " + previous.id() + " is not the primary",
         () -> !command.isAlive() || isCommitNear(previous, spare, outputFile));
-    Thread.sleep(random.nextInt(2000));
+    Thread.sleep(random.nextInt(MAX_FAULT_DELAY_MS));
     LOGGER.info("{} in the move of {}: {}", fault, previous.id(), Files.readString(outputFile));
     injectFault(fault, previous, spare);
 
