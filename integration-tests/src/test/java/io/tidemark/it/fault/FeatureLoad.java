@@ -141,7 +141,7 @@ final class FeatureLoad implements AutoCloseable {
         FeatureChecker.findViolations(history, savedWriteIds, GtidSet.parse(queryGtids()));
     Map<String, Long> counts = countRecords();
     LOGGER.info("The feature checks found {} violations in {}", violations.size(), counts);
-    assertThat(violations.subList(0, Math.min(20, violations.size()))).isEmpty();
+    assertThat(summarizeViolations(violations)).isEmpty();
     assertThat(counts).allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
     return counts;
   }
@@ -306,6 +306,16 @@ final class FeatureLoad implements AutoCloseable {
     counts.put("group_skips", (long) history.skippedEvents.size());
     counts.put("group_backfills", (long) history.backfills.size());
     return counts;
+  }
+
+  /** Returns the count and the first violations of each check. */
+  private static List<String> summarizeViolations(List<String> violations) {
+    return violations.stream()
+        .collect(Collectors.groupingBy(text -> text.substring(0, text.indexOf(':'))))
+        .values()
+        .stream()
+        .map(group -> group.size() + " like " + group.subList(0, Math.min(3, group.size())))
+        .toList();
   }
 
   private String queryGtids() throws SQLException {
