@@ -40,8 +40,17 @@ class PromotionFaultIT {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    loaded = LoadedCluster.start(TestCluster.builder().shardCount(2), 1);
+    loaded =
+        LoadedCluster.start(
+            TestCluster.builder().shardCount(2).setting("consensus.retention_age", "15s"), 1);
     cluster = loaded.cluster();
+    // An empty voter needs no clone while the log starts at the empty shard.
+    cluster.executeSql(1, "CREATE DATABASE shop");
+    for (NodeSpec voter : cluster.getConfig().shards().get(1).nodes()) {
+      cluster.waitUntil(
+          "the first transaction has expired on " + voter.id(),
+          () -> cluster.readMetric(voter.id(), "tidemark_log_first_position ") > 1);
+    }
   }
 
   @AfterAll
