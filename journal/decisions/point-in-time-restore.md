@@ -25,7 +25,7 @@ These checkpoints lack the replicated states except the forks. That is intended:
 
 A restore is a replica without a primary, so it gets the same marks and cannot compare. The first idea was a record "these tables were equal at position P". It is wrong on paper: if the replicas were cloned after a first cause,
 the record of a second cause would also lift the first. A record therefore has the first position of the compared replica's mark, and covers only the causes from there. A clone writes no record, so the absence of one is the refusal,
-and a failover at any step can only refuse more. A replica that restarts during a quarantine forgets that position, and asks for a backup instead.
+and a failover at any step can only refuse more. A replica stores that position, so a restart during a quarantine keeps it.
 
 The record is a command and not a transaction, as the other records are, because a transaction would move positions and the GTID set in every cluster, with or without an archive.
 
