@@ -2,6 +2,7 @@
 # Runs `tidemark bench` with the given arguments on a temporary one-shard cluster.
 #
 #   SETTINGS                 the settings section as YAML, such as '{binary: {thread_count: 2}}'
+#   TLS                      if set, the nodes listen on all interfaces, and so use TLS
 #   NODE_CHECKOUT            the checkout whose nodes run, to compare versions under the same load
 #   BASE_PORT                the cluster's first port; default 7300
 #   TIDEMARK_NODE_JAVA_OPTS  JVM options of the nodes

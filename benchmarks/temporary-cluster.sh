@@ -18,9 +18,12 @@ start_cluster() {
 
 trap remove_cluster EXIT
 start_cluster
-if [[ -n ${SETTINGS:-} ]]; then
+if [[ -n ${SETTINGS:-}${TLS:-} ]]; then
   "$node_tidemark" cluster stop --data-dir "$data_directory" >&2
-  sed -i '/^settings:/d' "$data_directory/cluster.yaml"
-  echo "settings: $SETTINGS" >>"$data_directory/cluster.yaml"
+  if [[ -n ${SETTINGS:-} ]]; then
+    sed -i '/^settings:/d' "$data_directory/cluster.yaml"
+    echo "settings: $SETTINGS" >>"$data_directory/cluster.yaml"
+  fi
+  [[ -z ${TLS:-} ]] || sed -i -E 's/^( +)host: .*/&\n\1bind_host: 0.0.0.0/' "$data_directory/cluster.yaml"
   start_cluster
 fi
