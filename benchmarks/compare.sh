@@ -16,8 +16,7 @@ export CONSUMER_JAVA_OPTS='-XX:+UseZGC -XX:ZCollectionIntervalMinor=1 -XX:Metasp
 
 for ((round = 1; round <= round_count; round++)); do
   echo "== Tidemark"
-  TIDEMARK_MYSQL_HOME=$mysql_directory "$benchmark_directory/../bin/tidemark" bench \
-    --workload single-row --rate 1458 --consumers 300 --warmup 30s
+  TIDEMARK_MYSQL_HOME=$mysql_directory WARMUP_SECONDS=30 "$benchmark_directory/main-job.sh" replicas
   "$benchmark_directory/debezium-kafka/run.sh" "$mysql_directory" "$scratch_directory" mysql \
     "with_workers 0" \
     "without_fsync replicas pipeline tuned consumer_count=300 fetch_wait_ms=20 optimistic=true"

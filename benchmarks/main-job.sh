@@ -2,6 +2,7 @@
 # Usage: main-job.sh ROUTE... [-- BENCH_OPTION...]
 # Measures 1,458 single-row transactions a second with 300 consumers on one temporary shard, and
 # prints one line for each ROUTE: replicas, or gateways for three gateways with TLS.
+# Latencies are p50/p99 in ms, and then the p99 of each second.
 # The cores include the gateways'. The bytes are the TCP payload of the consumers' sockets.
 #
 #   NODE_CHECKOUT   the checkout whose servers and load generator run; default: this one
@@ -78,13 +79,16 @@ measure_route() {
   last_counters=$(read_counters "$bench_pid")
   wait "$bench_pid" || { tail -n 5 "$log_file" >&2 && jq -c '.counts, .violations' "$report_file" && return 1; }
   jq -r --arg route "$1" --argjson first "$first_counters" --argjson last "$last_counters" '
-    def rounded: . * 100 | round / 100;
-    def rate($index): ($last[$index] - $first[$index]) / ($last[0] - $first[0]);
-    [$route, "read \(.read_back_ms.p50 | rounded)/\(.read_back_ms.p99 | rounded)",
-     "commit \(.commit_ms.p50 | rounded)/\(.commit_ms.p99 | rounded)", "cores \(.server_cores + rate(1) | rounded)",
-     "(\(.cores_by_role + {gateways: rate(1)} | to_entries | map("\(.key) \(.value | rounded)") | join(", ")))",
-     "bytes \(rate(2) / .read_backs_per_s | round)", "read-backs \(.read_backs_per_s | round)/s",
-     "steal \(.steal_cores)", "wrong \(.wrong_count)", "failed \(.counts.failed_reads)", .warning] | join(" ")' "$report_file"
+    def round_value: . * 100 | round / 100;
+    def list_p99s: map(.p99 | round) | join(",");
+    def compute_rate($index): ($last[$index] - $first[$index]) / ($last[0] - $first[0]);
+    [$route, "read \(.read_back_ms.p50 | round_value)/\(.read_back_ms.p99 | round_value)",
+     "commit \(.commit_ms.p50 | round_value)/\(.commit_ms.p99 | round_value)", "cores \(.server_cores + compute_rate(1) | round_value)",
+     "(\(.cores_by_role + {gateways: compute_rate(1)} | to_entries | map("\(.key) \(.value | round_value)") | join(", ")))",
+     "bytes \(compute_rate(2) / .read_backs_per_s | round)", "read-backs \(.read_backs_per_s | round)/s",
+     "steal \(.steal_cores)", "wrong \(.wrong_count)", "failed \(.counts.failed_reads)",
+     "read by second \(.details.read_back_ms_by_second | list_p99s)",
+     "commit by second \(.details.commit_ms_by_second | list_p99s)", .warning] | join(" ")' "$report_file"
 }
 
 for route in "${routes[@]}"; do

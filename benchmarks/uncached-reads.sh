@@ -9,6 +9,7 @@
 #   large-failover    like large; the primary is killed 3 s into the measurement
 #   restart           a replica is killed and started; the line has the p99 of each second
 #   restart-gateway   the same for one of two gateways
+#   rolling-restart   the same for the command rolling-restart, whose duration is printed first
 #
 # Environment: BASE_PORT (default 7300), WARMUP_SECONDS (30), and RATE (1458).
 set -euo pipefail
@@ -26,9 +27,11 @@ case $case_name in
   large* | small) options+=(--cold-reads random --cold-read-interval 20) ;;&
   large | large-failover) options+=(--orders 380000) ;;
   small) options+=(--orders 20000) ;;
-  restart | restart-gateway)
-    cache=256MiB buffer_pool=1G gateway_heap=2g options=(--consumers 150 --duration 30s --orders 20000)
-    [[ $case_name == restart ]] || gateway_count=2
+  restart | restart-gateway | rolling-restart)
+    cache=256MiB buffer_pool=1G gateway_heap=2g duration_seconds=30
+    [[ $case_name != restart-gateway ]] || gateway_count=2
+    [[ $case_name != rolling-restart ]] || duration_seconds=70
+    options=(--consumers 150 --duration "${duration_seconds}s" --orders 20000)
     ;;
   *) echo "CASE is $case_name; expected one of those that this script lists" >&2 && exit 2 ;;
 esac
@@ -67,6 +70,7 @@ inject_fault() {
   case $case_name in
     large-failover) kill_node primary && sleep 8 && start_cluster ;;
     restart) kill_node replica && start_cluster ;;
+    rolling-restart) SECONDS=0 && "$tidemark" rolling-restart && echo "rolling-restart took $SECONDS s" ;;
     restart-gateway) kill -KILL "$(<"$data_directory/gateway-1.pid")" && sleep 3 && start_gateway 1 ;;
   esac
 }
