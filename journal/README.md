@@ -10,6 +10,8 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 
 - [Overall design](decisions/overall-design.md)
 - [The baseline commit](decisions/baseline.md)
+- [Three releases and Debezium on one machine](decisions/one-machine-comparison.md)
+- [Figures of earlier commits](decisions/earlier-figures.md)
 - [Where the time goes in the main job](decisions/main-job.md)
 - [Separate machines, and direct connections against gateways](decisions/fleet.md)
 - [The mixed benchmark](decisions/mixed-benchmark.md)
