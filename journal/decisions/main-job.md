@@ -234,6 +234,23 @@ The previous build did not run on these machines, so the changes' share of the g
 **Question.** At the peak rate per shard, with TLS and 300 consumers on separate machines: does e2265c8d upgrade by a rolling restart while its clients go on?
 What do a rolling restart, a slow primary and a slow gateway cost? One machine cannot tell, because the servers there share their cores with 300 consumers. This also rehearses the model's other patterns for the full size.
 
+60af8b20, with 4 cores on each of 49 machines, through 9 gateways. One run each.
+
+**The upgrade passed.** The 12 nodes and then the 9 gateways of e2265c8d got SIGTERM and the new programs, while its writers and 150 of its consumers went on. Its frames are too large for 300 on these links.
+None of 218.7 million read-backs was wrong, failed or missing, no write had an unknown outcome, and the 12 copies were equal. The p99 was 164 ms, and the longest pause 2.4 s.
+
+The model had 6.8 / 20 for the floor, 25 / 56 directly and 14 / 72 through gateways. The second run had 300 consumers, and 582 million read-backs without a wrong or failed one:
+
+| Period, in order | Read-back p99 per second | Target |
+| --- | --- | --- |
+| No fault, 20 s | 61 to 89 | |
+| A gateway runs 40% of the time, 20 s | 61 to 97, and one second of 276, whose commits had 260 | Twice the control's: met apart from that second |
+| A primary runs 30% of the time, 25 s | 229, 741, 1,384, 1,139, 586, and then 52 to 178 | Replaced within 15 s: met |
+| The nodes restart, four at a time, 120 s | Median 62. Three pauses of 0.4 to 1.7 s | |
+| The gateways restart, 45 s | 39 to 105 | |
+
+The restarts miss their target of 100 ms outside switchovers in about ten seconds, with at most 211. I packed the nodes' logs before the run ended, so the pauses are attributed to switchovers only by their times and by the writers' 896 retries, which are seven times a shard's 128 connections.
+
 ## `mixed` on a twelfth with enough gateways
 
 **Question.** With the gateways and consumer machines that its bytes need, about 650 MB/s per shard, does `mixed` stay live without a failed read? What takes its time? One machine cannot carry that load.
