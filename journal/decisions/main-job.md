@@ -254,3 +254,18 @@ The restarts miss their target of 100 ms outside switchovers in about ten second
 ## `mixed` on a twelfth with enough gateways
 
 **Question.** With the gateways and consumer machines that its bytes need, about 650 MB/s per shard, does `mixed` stay live without a failed read? What takes its time? One machine cannot carry that load.
+
+4 shards with 6-core nodes, 27 gateways and 300 consumers on 50 machines, all of 4 cores. Key skew 0.6 and 50,000 orders. Each build had its own cluster and one run of each row, in this order. No read failed, was wrong or went to a primary.
+
+| Run | Read-back, with only the escape to the replicas | With the gateway's fixes |
+| --- | --- | --- |
+| `single-row` | 17 / 59 | 15 / 66 |
+| `mixed` for the first time, after 60 s | 4,391 / 40,108 | 68 / 2,343, falling to 243 to 807 per second |
+| `mixed` again | 40 / 475, while being profiled | 40 / 590; 166 in the median second |
+
+**The collapse is metastable, and starts in cold processes.** The first build stayed behind, and the second recovers. Neither meets the target of three times the p99 of `single-row`, which the commits alone miss, at 212 to 289.
+Subscribers of the batch jobs' tables had a p99 of 24 s in the second build's first run, and of 2.4 s in its next. [starved-fan-out.md](starved-fan-out.md) has the causes.
+
+## Full size on the final code
+
+**Question.** Does the final code keep the previous run's figures and answers at 48 shards? How far is each path from the model of its own pattern, which has not run at this size with pools? That separates what 300 readers cost on these machines from what Tidemark adds.
