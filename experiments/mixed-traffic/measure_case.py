@@ -30,6 +30,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--base-port", type=int, default=7300)
     parser.add_argument("--gateways", type=int, default=0)
+    parser.add_argument("--gateway-cores", type=int, default=4, help="each has its own")
+    parser.add_argument("--gateway-options", default="-Xmx2g", help="for the JVM")
+    parser.add_argument("--gateway-settings", default="{}", help="as YAML")
     parser.add_argument("--settings", help="the settings section, as YAML")
     parser.add_argument("--buffer-pool", help="innodb_buffer_pool_size")
     parser.add_argument("--warmup-s", type=int, default=15)
@@ -96,6 +99,7 @@ def print_report(report: dict[str, Any], cores: dict[tuple[str, str], float]) ->
             print(name, "/".join(f"{latencies[key]:.0f}" for key in ("p50", "p99", "max")), end=" ")
     print(f"catch-up/s {report['catch_up_events_per_s']:.0f} hits {report['hit_rate']:.3f}", end="")
     print(f" B {report['bytes_per_read_back']:.0f} steal {report['steal_cores']}", end="")
+    print(f" read-backs/s {report['read_backs_per_s']:.0f}", end="")
     print(" wrong", report["wrong_count"], report["warning"])
     for name in ("commit", "read_back"):
         seconds = report["details"][f"{name}_ms_by_second"]
@@ -115,7 +119,7 @@ def run_bench(directory: Path, options: argparse.Namespace, bench_arguments: lis
     log = directory / "bench.log"
     with log.open("w") as errors:
         bench = subprocess.Popen(
-            [TIDEMARK, "bench", "--client-config", str(directory / "bench.json"), "--json",
+            [TIDEMARK, "bench", "--client-config", str(directory / "client.json"), "--json",
              f"--warmup={options.warmup_s}s", f"--duration={options.duration_s}s",
              *bench_arguments], stdout=subprocess.PIPE, stderr=errors)
     roles_by_pid = {bench.pid: "bench"} | {gateway.pid: "gateways" for gateway in gateways}
@@ -126,7 +130,7 @@ def run_bench(directory: Path, options: argparse.Namespace, bench_arguments: lis
         time.sleep(0.1)
     config = json.loads((directory / "client.json").read_text())
     replica_ids = {node["id"] for node in nodes if node["role"] == "replica"}
-    urls = [f"http://127.0.0.1:{port + 1}" for port in list_gateway_ports(options)] or [
+    urls = [f"http://127.0.0.1:{port + 1}" for port in list_gateway_ports(options)] + [
         node["http_url"] for node in config["shards"][0]["nodes"] if node["id"] in replica_ids]
     samples_by_url: dict[str, list[str]] = {url: [] for url in urls}
     end = threading.Event()
@@ -155,28 +159,36 @@ def run_bench(directory: Path, options: argparse.Namespace, bench_arguments: lis
     print_report(json.loads(output.splitlines()[-1]), cores)
 
 
+def start_gateway(directory: Path, port: int, cores: list[int],
+                  jvm_options: str) -> subprocess.Popen[bytes]:
+    return subprocess.Popen(
+        ["taskset", "--cpu-list", ",".join(map(str, cores)),
+         TIDEMARK, "gateway", "--listen", f"127.0.0.1:{port}", "--http-port", str(port + 1),
+         "--shards", "all", "--client-config", str(directory / "client.json"),
+         "--settings", str(directory / "gateway.yaml")],
+        env={**os.environ, "TIDEMARK_NODE_JAVA_OPTS": jvm_options},
+        stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+
 def main() -> None:
     options, bench_arguments = parse_arguments()
+    cores = sorted(os.sched_getaffinity(0))
+    cores_by_port = {port: [cores.pop() for _ in range(options.gateway_cores)]
+                     for port in list_gateway_ports(options)}
+    os.sched_setaffinity(0, cores)
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         gateways: list[subprocess.Popen[bytes]] = []
         try:
             start_cluster(directory, options)
-            config = json.loads((directory / "client.json").read_text())
-            ports = list_gateway_ports(options)
-            addresses = [f"127.0.0.1:{port}" for port in ports]
-            for address, port in zip(addresses, ports):
-                gateways.append(subprocess.Popen(
-                    [TIDEMARK, "gateway", "--listen", address, "--http-port", str(port + 1),
-                     "--client-config", str(directory / "client.json")],
-                    env={"TIDEMARK_NODE_JAVA_OPTS": "-Xmx2g", **os.environ},
-                    stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-            config["gateways"] = [{"address": address, "tls": False} for address in addresses]
-            (directory / "bench.json").write_text(json.dumps(config))
+            (directory / "gateway.yaml").write_text(options.gateway_settings)
+            for port, gateway_cores in cores_by_port.items():
+                gateways.append(
+                    start_gateway(directory, port, gateway_cores, options.gateway_options))
             run_bench(directory, options, bench_arguments, gateways)
         finally:
             for gateway in gateways:
-                gateway.terminate()
+                gateway.kill()
                 gateway.wait()
             run_cluster_command(directory, "stop")
 
