@@ -8,7 +8,7 @@ final class ConsumerThreadsOption {
       names = "--consumer-threads",
       paramLabel = "N",
       description =
-          "I/O threads that this process's consumers share. With several for each, a consumer divides its shards among them, at least 16 to a thread. Default: half of the cores.")
+          "I/O threads that this process's consumers share; job subscribers and replays share as many again. With several for each, a consumer divides its shards among them, at least 16 to a thread. Default: half of the cores.")
   private int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
   /** Returns the value, or throws {@link IllegalArgumentException} if it is invalid. */

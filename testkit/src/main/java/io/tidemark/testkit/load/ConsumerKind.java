@@ -45,10 +45,19 @@ public enum ConsumerKind {
   }
 
   static ConsumerKind selectKind(LoadSettings settings, int consumerIndex, int shard) {
+    return isAuditor(settings, consumerIndex, shard)
+        ? ALL_ORDER_TABLES
+        : selectKind(settings, consumerIndex);
+  }
+
+  /** Returns whether a consumer's latencies have another timer than the live order consumers'. */
+  static boolean isReportedApart(LoadSettings settings, int consumerIndex) {
+    return selectKind(settings, consumerIndex).timer != Timer.READ_BACK;
+  }
+
+  private static ConsumerKind selectKind(LoadSettings settings, int consumerIndex) {
     Set<Traffic> traffic = settings.traffic();
-    if (isAuditor(settings, consumerIndex, shard)) {
-      return ALL_ORDER_TABLES;
-    } else if (settings.getResumedIndex(consumerIndex) >= 0) {
+    if (settings.getResumedIndex(consumerIndex) >= 0) {
       return RESUMED;
     } else if (consumerIndex % JOB_CONSUMER_INTERVAL == 3 && !Job.selectJobs(traffic).isEmpty()) {
       return JOBS;

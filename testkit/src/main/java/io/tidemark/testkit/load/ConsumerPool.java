@@ -61,13 +61,15 @@ final class ConsumerPool implements AutoCloseable {
               config, context.schema(), startTokens, subscriptionFailure::completeExceptionally);
     }
     List<Recorder> recorders = new ArrayList<>();
+    var threads = new ThreadAssigner(threadCount);
     int clientCount = countClientsPerConsumer(assignment, threadCount);
     for (int clientIndex = 0;
         clientIndex < clientCount * assignment.consumerIndexes().size();
         clientIndex++) {
       int consumerIndex = assignment.consumerIndexes().get(clientIndex / clientCount);
       int rangeIndex = clientIndex % clientCount;
-      int threadIndex = clients.size() % threadCount;
+      int threadIndex =
+          threads.assignThread(ConsumerKind.isReportedApart(context.settings(), consumerIndex));
       if (threadIndex == eventLoops.size()) {
         eventLoops.add(new EventLoops(1));
         recorders.add(recorderFactory.get());
