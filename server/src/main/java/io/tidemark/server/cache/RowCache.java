@@ -270,6 +270,17 @@ public final class RowCache implements VisibilityObserver {
     return lastDdlPosition;
   }
 
+  /**
+   * Returns an upper bound of the positions of DDL on {@code table} through {@link #getPosition}.
+   * Such DDL removes the table's definition, so none follows the start of the cached one.
+   */
+  public long getLastDdlPosition(TableName table) {
+    CachedTable cached = contents.store.findTable(table);
+    return cached == null
+        ? lastDdlPosition
+        : Math.min(lastDdlPosition, Sequence.getPosition(cached.startSequence));
+  }
+
   /** Returns a lower bound of the state that a query reads if it starts after this call. */
   public long getQueryStartPosition() {
     return Math.min(visiblePosition, position);

@@ -251,7 +251,8 @@ public final class ShardReader {
   }
 
   boolean hasUnverifiedAbsence(long position, List<String> keyColumns, EncodedRows rows) {
-    if (!rows.dependsOnKeys(keyColumns)) {
+    if (!rows.dependsOnKeys(keyColumns)
+        || position >= Math.max(cache.getLastDdlPosition(), loader.getLastDdlPosition())) {
       return false;
     }
     long ddlPosition = getLastDdlPosition(rows);
@@ -263,12 +264,13 @@ public final class ShardReader {
   /** Like {@link RowLoader#verifyAbsences}, for the results of a read at {@code position}. */
   CompletableFuture<List<RowSet>> verifyAbsences(
       long position, List<ReadRequest> requests, List<RowSet> results) {
-    return loader.verifyAbsences(requests, results, position, getLastDdlPosition(results.get(0)));
+    long ddlPosition = results.stream().mapToLong(this::getLastDdlPosition).max().orElseThrow();
+    return loader.verifyAbsences(requests, results, position, ddlPosition);
   }
 
   private long getLastDdlPosition(EncodedRows rows) {
-    return Math.min(
-        rows.position(), Math.max(cache.getLastDdlPosition(), loader.getLastDdlPosition()));
+    long cachedPosition = cache.getLastDdlPosition(rows.schema().getTable());
+    return Math.min(rows.position(), Math.max(cachedPosition, loader.getLastDdlPosition()));
   }
 
   /** Returns the cached results of the requests before the first miss. */

@@ -12,6 +12,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.row.Row;
+import io.tidemark.protocol.row.TableName;
 import io.tidemark.server.cache.RowSet;
 import io.tidemark.server.limit.FairLimit;
 import io.tidemark.server.limit.MemoryAccount;
@@ -47,6 +48,19 @@ class ReadDispatcherTest {
 
     assertThat(result).isCompletedWithValue(Row.of(SCHEMA, 1, "new"));
     assertThat(watermarks.isApplyRequested()).isFalse();
+  }
+
+  @Test
+  void onlyDdlOnItsOwnTableKeepsAReadWithAnEarlierTokenFromBeingAHit() {
+    shard.hasStableKeys = false;
+    long position = shard.commitChange("old", 1);
+    shard.commitDdl(new TableName("shop", "ledger"));
+    assertThat(shard.reader.tryRead(position, TABLE, createKeys(1))).isNotNull();
+
+    long ddlPosition = shard.commitDdl(TABLE);
+    shard.commitChange("new", 1);
+    assertThat(shard.reader.tryRead(position, TABLE, createKeys(1))).isNull();
+    assertThat(shard.reader.tryRead(ddlPosition, TABLE, createKeys(1))).isNotNull();
   }
 
   @Test

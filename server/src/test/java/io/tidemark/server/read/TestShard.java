@@ -64,6 +64,9 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
   /** Whether only a node can check a token of another history, as for a gateway. */
   public volatile boolean isGateway;
 
+  /** Whether a read whose token precedes DDL needs no verification. */
+  public volatile boolean hasStableKeys = true;
+
   private final Watermarks watermarks = new Watermarks();
   private final CachePolicy policy;
   private final List<Map<Key, Row>> states = new CopyOnWriteArrayList<>(List.of(Map.of()));
@@ -155,6 +158,18 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
     return logTruncate();
   }
 
+  /** Commits DDL on {@code table} that keeps all rows. */
+  public synchronized long commitDdl(TableName table) {
+    long position = logChange(null);
+    transactions.put(
+        position,
+        new DecodedTransaction(
+            position, List.of(new InvalidateTable(table, InvalidateTable.Cause.DDL))));
+    watermarks.submitted().advance(position);
+    watermarks.publishVisible(position);
+    return position;
+  }
+
   public Row[] getRows(long position, List<Key> keys) {
     return keys.stream().map(states.get((int) position)::get).toArray(Row[]::new);
   }
@@ -171,6 +186,12 @@ public final class TestShard implements ShardCopy, DecodedTransactionSource, Row
     Load load = new Load(requests.get(0).keys(), schemaEpoch, new CompletableFuture<>());
     loads.add(load);
     return load.result().thenApply(List::of);
+  }
+
+  @Override
+  public boolean hasStableKeys(
+      TableName table, List<String> keyColumns, long position, long lastPosition) {
+    return hasStableKeys;
   }
 
   @Override
