@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Sends each replay miss of a gateway to a node as a read of its own, with an old position. The
  * node then treats it as a replay's, and one key that needs MySQL delays no other. The result's
- * state is too uncertain for the gateway's cache, so frequent misses use a query instead.
- * Thread-safe.
+ * state is too uncertain for the gateway's cache, so frequent misses use a query instead. So does a
+ * {@code where}, which a node cannot answer from its log. Thread-safe.
  */
 final class ForwardingReplayLoader implements ReplayLoader {
   private final RowCache cache;
@@ -22,7 +22,7 @@ final class ForwardingReplayLoader implements ReplayLoader {
 
   @Override
   public boolean tryPrepareRead(ReplayRead read) {
-    return !read.isFrequent;
+    return !read.isFrequent && read.requests.stream().noneMatch(ReadRequest::isWhere);
   }
 
   @Override
@@ -43,8 +43,7 @@ final class ForwardingReplayLoader implements ReplayLoader {
   private long selectPosition(ReplayRead read) {
     long position = read.position;
     for (ReadRequest request : read.requests) {
-      long[] changes =
-          request.isWhere() ? null : cache.findLastChanges(request.table(), request.keys());
+      long[] changes = cache.findLastChanges(request.table(), request.keys());
       for (int index = 0; changes != null && index < changes.length; index++) {
         position = Math.max(position, changes[index]);
       }
