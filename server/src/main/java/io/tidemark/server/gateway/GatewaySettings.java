@@ -9,7 +9,7 @@ import io.tidemark.server.read.ReadSettings;
 public record GatewaySettings(
     @Setting(defaultValue = "heap / 8", description = "Memory for the live events of all shards")
         long recentBytes,
-    @Setting(defaultValue = "64MiB", description = "One shard's part of it")
+    @Setting(defaultValue = "512MiB", description = "One shard's part of it")
         long maxRecentBytesPerShard,
     @Setting(
             defaultValue = "heap / 3",
