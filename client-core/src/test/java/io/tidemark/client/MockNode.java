@@ -55,6 +55,7 @@ final class MockNode implements AutoCloseable {
   volatile boolean frozen;
   volatile String apiKey = API_KEY;
   volatile boolean endsSubscriptions;
+  volatile ErrorCode endError = ErrorCode.UNAVAILABLE;
   volatile boolean mysqlPaused;
   volatile ErrorCode readError;
   volatile ErrorCode subscribeError;
@@ -158,7 +159,7 @@ final class MockNode implements AutoCloseable {
       }
       announceTopology();
       if (subscription != null && endsSubscriptions) {
-        sendMessage(new Message.Failure(subscription.id(), ErrorCode.UNAVAILABLE, "injected"));
+        sendMessage(new Message.Failure(subscription.id(), endError, "injected"));
         subscription = null;
       }
       while (subscription != null && creditBytes > 0 && sentPosition < logPosition) {

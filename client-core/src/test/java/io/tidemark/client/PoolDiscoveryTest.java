@@ -3,6 +3,7 @@ package io.tidemark.client;
 import static io.tidemark.client.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.StartPosition;
@@ -141,6 +142,35 @@ class PoolDiscoveryTest {
     waitUntil("the gateway answers", () -> findServer(0).equals("first"));
   }
 
+  @Test
+  @Timeout(120)
+  void streamThatFallsBehindTheGatewayUsesTheReplicaUntilItIsLive() throws Exception {
+    client = TidemarkClient.connect(config);
+    client.discoverShards().get();
+    var request = SubscriptionRequest.builder().shard(0).from(StartPosition.earliest()).build();
+    try (Subscription subscription = client.subscribe(request)) {
+      assertThat(subscription.poll(Duration.ofSeconds(50))).hasSize(1);
+      long newestPosition = 5_000;
+      assertThat(findServer(0, newestPosition)).isEqualTo("first");
+
+      firstGateway.endError = ErrorCode.OVERLOADED;
+      firstGateway.endsSubscriptions = true;
+      waitUntil("the replica answers", () -> findServer(0, newestPosition).equals("s0"));
+
+      firstGateway.endsSubscriptions = false;
+      for (MockNode server : listServers()) {
+        server.maxBatchEventCount = 100;
+        server.logPosition = newestPosition;
+      }
+      for (long position = 2; position <= newestPosition; ) {
+        for (ChangeEvent event : subscription.poll(Duration.ofSeconds(1))) {
+          assertThat(event.token().position()).isEqualTo(position++);
+        }
+      }
+      waitUntil("the gateway answers", () -> findServer(0, newestPosition).equals("first"));
+    }
+  }
+
   private void publishTopology(ClientTopology topology) {
     for (MockNode server : listServers()) {
       server.topology = topology.toMessage(Message.TopologyNotice.NO_SHARD);
@@ -149,7 +179,11 @@ class PoolDiscoveryTest {
   }
 
   private String findServer(int shard) {
-    return client.readAsync(Orders.createEvent(shard, 1, 1)).join().nodeId();
+    return findServer(shard, 1);
+  }
+
+  private String findServer(int shard, long position) {
+    return client.readAsync(Orders.createEvent(shard, position, 1)).join().nodeId();
   }
 
   private List<MockNode> listServers() {

@@ -10,6 +10,7 @@ import io.tidemark.server.delivery.BatchReader;
 import io.tidemark.server.delivery.EncodedBatch;
 import io.tidemark.server.delivery.EventFormat;
 import io.tidemark.server.delivery.EventReader;
+import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.delivery.LargeTransaction;
 import io.tidemark.server.delivery.LargeTransactionCache;
 import io.tidemark.server.delivery.StreamRequest;
@@ -81,7 +82,11 @@ final class RecentEvents {
         && (!end.isAfter(token) || batches.openCursor(SOURCE_FORMAT).findBatch(token) != null);
   }
 
-  /** Returns a reader that throws {@code POSITION_EXPIRED} once its next event is not in memory. */
+  /**
+   * Returns a reader that throws {@code POSITION_EXPIRED} once its next event is not in memory. For
+   * a current Java client that has fallen behind it throws {@code OVERLOADED}, on which the client
+   * uses the replicas if it can, and otherwise subscribes again.
+   */
   EventReader openReader(StreamRequest request, Token afterToken, Runnable onReadable) {
     var reader = new BatchReader(batches, largeTransactions, request, afterToken, onReadable);
     return (delivery, maxBytes) -> {
@@ -89,7 +94,17 @@ final class RecentEvents {
       if (end == null) {
         throw TidemarkException.of(ErrorCode.POSITION_EXPIRED, "the live subscription restarted");
       }
-      reader.readEvents(delivery, end, maxBytes);
+      try {
+        reader.readEvents(delivery, end, maxBytes);
+      } catch (TidemarkException e) {
+        if (e.getCode() == ErrorCode.POSITION_EXPIRED
+            && request.format().codec() instanceof EventFormat.Codec.Compact
+            && end.position() - reader.getResumeToken().position() > EventSource.MAX_LIVE_LAG) {
+          throw TidemarkException.of(
+              ErrorCode.OVERLOADED, "the subscriber has fallen behind this gateway's memory");
+        }
+        throw e;
+      }
     };
   }
 

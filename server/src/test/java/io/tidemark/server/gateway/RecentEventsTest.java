@@ -1,17 +1,21 @@
 package io.tidemark.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.protocol.ChangeEvent;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.EventBatch;
 import io.tidemark.protocol.Operation;
 import io.tidemark.protocol.StartPosition;
+import io.tidemark.protocol.TidemarkException;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.TransactionInfo;
 import io.tidemark.protocol.row.Row;
 import io.tidemark.server.delivery.Delivery;
 import io.tidemark.server.delivery.EventFormat;
 import io.tidemark.server.delivery.EventReader;
+import io.tidemark.server.delivery.EventSource;
 import io.tidemark.server.delivery.StreamRequest;
 import io.tidemark.server.read.TestShard;
 import java.util.ArrayList;
@@ -67,6 +71,24 @@ class RecentEventsTest {
 
     assertThat(delivery.getEventCount()).isEqualTo(log.size() - start).isGreaterThan(2_500);
     assertThat(arrays).hasSizeLessThan(delivery.getEventCount() / 10);
+  }
+
+  @Test
+  void onlyACurrentClientThatHasFallenBehindIsRefusedInsteadOfRelayed() {
+    startEvents(64 << 10);
+    appendBatch(2 * EventSource.MAX_LIVE_LAG, 1);
+    appendBatch(1, 1);
+
+    EventFormat compact = EventFormat.forCompact(false);
+    assertThat(catchErrorCode(new Reader(compact, 0))).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(catchErrorCode(new Reader(compact, log.size() - EventSource.MAX_LIVE_LAG)))
+        .isEqualTo(ErrorCode.POSITION_EXPIRED);
+    assertThat(catchErrorCode(new Reader(EventFormat.BINARY, 0)))
+        .isEqualTo(ErrorCode.POSITION_EXPIRED);
+  }
+
+  private static ErrorCode catchErrorCode(Reader reader) {
+    return catchThrowableOfType(TidemarkException.class, () -> reader.poll(1)).getCode();
   }
 
   private void startEvents(long maxBytes) {

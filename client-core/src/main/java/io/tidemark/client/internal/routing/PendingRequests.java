@@ -1,16 +1,19 @@
 package io.tidemark.client.internal.routing;
 
+import io.tidemark.protocol.Token;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts and limits a client's unanswered requests to one shard. Thread-safe, except for its retry
- * budget, which is confined to the client's event loop.
+ * budget and last result, which are confined to the client's event loop.
  */
 public final class PendingRequests {
   private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
   private final int maxCount;
   private final AtomicLong startedCount = new AtomicLong();
   private final AtomicLong finishedCount = new AtomicLong();
+  private @Nullable Token lastResultToken;
 
   public PendingRequests(int maxCount) {
     this.maxCount = maxCount;
@@ -30,6 +33,18 @@ public final class PendingRequests {
 
   RetryBudget getRetryBudget() {
     return retryBudget;
+  }
+
+  void recordResultToken(Token token) {
+    lastResultToken = token;
+  }
+
+  /** Returns by how many positions the last result follows {@code token} in its history, or 0. */
+  long computeLag(@Nullable Token token) {
+    Token result = lastResultToken;
+    return token == null || result == null || token.historyId() != result.historyId()
+        ? 0
+        : Math.max(0, result.position() - token.position());
   }
 
   void finishRequest() {

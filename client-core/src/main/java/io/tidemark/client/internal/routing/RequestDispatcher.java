@@ -259,6 +259,7 @@ final class RequestDispatcher {
       Token token = request.getToken(result);
       if (token != null) {
         servingNode = connection.getNode();
+        pending.recordResultToken(token);
         nodes.getHealth().recordToken(token);
         nodes.getHealth().markLagging(retryState.getNotVisibleMask(), servingNode);
       }

@@ -97,7 +97,7 @@ final class ShardRoute {
       return;
     }
     gateways.connectOnce();
-    if (!gateways.hasActiveServer()) {
+    if (!gateways.hasActiveServer() || shouldCatchUpOnReplicas()) {
       postponeReturn();
     } else if (clock.getTimeNs() >= returnNs) {
       if (ThreadLocalRandom.current().nextDouble() < computeReturnProbability(gateways.nodes)) {
@@ -156,7 +156,7 @@ final class ShardRoute {
       isRefused |= stream.isRefused();
     }
     NodeSelector selector = gateways.nodes.getSelector();
-    if (needsNodes) {
+    if (needsNodes || shouldCatchUpOnReplicas()) {
       fallBack();
     } else if (isServed && gateways.hasActiveServer()) {
       hasPoolServed = true;
@@ -169,6 +169,18 @@ final class ShardRoute {
         fallBack();
       }
     }
+  }
+
+  /**
+   * Behind a gateway's memory, a stream needs a relay and its reads are forwarded. That costs a
+   * node as much as serving the client, and the gateway several times as much as a live stream.
+   */
+  private boolean shouldCatchUpOnReplicas() {
+    if (streams.stream().noneMatch(ShardStream::isBehindGateways)) {
+      return false;
+    }
+    nodeRouter.connectOnce();
+    return nodeRouter.nodes.getSelector().getHealthyReplicaMask() != 0;
   }
 
   /** Stays on the gateways while the nodes are unreachable from this client. */

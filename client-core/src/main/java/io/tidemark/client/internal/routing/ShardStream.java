@@ -34,6 +34,9 @@ final class ShardStream {
   /** How long after the last sign of a backlog the stream counts as live. */
   private static final long BACKLOG_RETENTION_NS = SECONDS.toNanos(1);
 
+  /** A stream is behind beyond this many positions, as it is for the servers. */
+  private static final int MAX_LIVE_LAG = 4_096;
+
   private final int shard;
   private final StreamOptions options;
   private final StreamSink subscription;
@@ -41,6 +44,7 @@ final class ShardStream {
   private final TickClock clock;
   private final Executor eventLoop;
   private final CreditWindow window;
+  private final PendingRequests pendingRequests;
   private final long creditStepBytes;
   private final AtomicLong consumedBytes = new AtomicLong();
   private NodeSet nodes;
@@ -56,6 +60,7 @@ final class ShardStream {
   private boolean isConfirmed;
   private boolean isRefused;
   private boolean needsNodes;
+  private boolean isBehindGateways;
   private boolean hasFailed;
   private boolean isInSnapshot;
   private int expiredMask;
@@ -84,6 +89,7 @@ final class ShardStream {
     this.clock = clock;
     this.eventLoop = eventLoop;
     this.splitter = splitter;
+    this.pendingRequests = pendingRequests;
     resumePosition = start;
     window = new CreditWindow(options, pendingRequests, System.nanoTime());
     creditStepBytes = Math.max(1, window.getSizeBytes() / GRANTS_PER_WINDOW);
@@ -113,7 +119,13 @@ final class ShardStream {
     return firstSource != null && isConfirmed;
   }
 
+  /** Returns whether a gateway has refused the stream for its lag, and it is not live yet. */
+  boolean isBehindGateways() {
+    return isBehindGateways;
+  }
+
   void onTick() {
+    isBehindGateways = isBehindGateways && isBehind();
     window.decaySize(System.nanoTime());
     updateFirstSource();
     updateSecondSource();
@@ -179,6 +191,8 @@ final class ShardStream {
       nextActionNs = clock.getTimeNs() + FAILURE_RETENTION_NS;
       return;
     }
+    isBehindGateways |=
+        nodes.hasNodeFallback() && error.getCode() == ErrorCode.OVERLOADED && isBehind();
     boolean isFinal = !error.isRetryable();
     if (error.getCode() == ErrorCode.POSITION_EXPIRED) {
       // Copies retain different amounts of log.
@@ -222,6 +236,11 @@ final class ShardStream {
 
   private static int toMask(@Nullable StreamSource source) {
     return source == null ? 0 : 1 << source.getNode();
+  }
+
+  /** A stream whose consumer reads nothing never counts as behind, and its relay is cheap. */
+  private boolean isBehind() {
+    return pendingRequests.computeLag(resumePosition.getLogToken()) > MAX_LIVE_LAG;
   }
 
   private void confirmSource(StreamSource source, EventBatch batch) {
