@@ -156,7 +156,7 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
         () -> subscribeUpstream(client), RESUBSCRIBE_DELAY_SECONDS, TimeUnit.SECONDS);
   }
 
-  private void applyBatch(EventBatch batch) {
+  void applyBatch(EventBatch batch) {
     // A delivery from memory must not span a fork.
     hasGap |= historyId != 0 && historyId != batch.resumeToken().historyId();
     if (hasGap) {
@@ -191,6 +191,13 @@ final class GatewayShard implements ShardCopy, EventSource, RowLoader {
               assembler.recordRead(minPosition, results.get(0).position());
               return results;
             });
+  }
+
+  /** A node verifies a load only for DDL after the received position, which the cache can trail. */
+  @Override
+  public long getLastDdlPosition() {
+    long position = assembler.getLastDdlPosition();
+    return position > reader.getCachePosition() ? position : 0;
   }
 
   @Override

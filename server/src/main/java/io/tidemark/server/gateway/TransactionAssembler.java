@@ -41,6 +41,7 @@ final class TransactionAssembler implements DecodedTransactionSource {
   private long eventBytes;
 
   private volatile long lastPosition;
+  private volatile long lastDdlPosition;
 
   /** Creates an assembler that retains {@code maxBytes} each of recent and of incomplete rows. */
   TransactionAssembler(Watermarks watermarks, long maxBytes) {
@@ -66,6 +67,7 @@ final class TransactionAssembler implements DecodedTransactionSource {
   void reset() {
     watermarks.invalidateVisible();
     recentEffects.clear();
+    lastDdlPosition = 0;
     clearTransaction();
   }
 
@@ -82,6 +84,13 @@ final class TransactionAssembler implements DecodedTransactionSource {
   /** Returns a received position that is at or after the cache's. */
   long getLastPosition() {
     return lastPosition;
+  }
+
+  /**
+   * Returns the position of the last received DDL, which is set before {@link #getLastPosition}.
+   */
+  long getLastDdlPosition() {
+    return lastDdlPosition;
   }
 
   private void publishThrough(long completePosition) {
@@ -106,6 +115,9 @@ final class TransactionAssembler implements DecodedTransactionSource {
 
   private void addEvent(ChangeEvent event) {
     boolean isDdl = event.operation() == Operation.DDL || event.operation() == Operation.TRUNCATE;
+    if (isDdl) {
+      lastDdlPosition = event.token().position();
+    }
     invalidations.add(
         CacheEffects.createInvalidation(
             event.table(),

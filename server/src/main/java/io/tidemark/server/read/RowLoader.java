@@ -18,7 +18,10 @@ public interface RowLoader {
   CompletableFuture<List<RowSet>> loadRows(
       List<ReadRequest> requests, long minPosition, long schemaEpoch);
 
-  /** Returns an upper bound of the positions of DDL that loads have seen ahead of the cache. */
+  /**
+   * Returns an upper bound of the positions of DDL that loads have seen ahead of the cache. It can
+   * decrease once the cache has that DDL, so call it before reading the cache's.
+   */
   default long getLastDdlPosition() {
     return 0;
   }

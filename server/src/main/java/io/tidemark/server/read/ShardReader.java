@@ -252,7 +252,7 @@ public final class ShardReader {
 
   boolean hasUnverifiedAbsence(long position, List<String> keyColumns, EncodedRows rows) {
     if (!rows.dependsOnKeys(keyColumns)
-        || position >= Math.max(cache.getLastDdlPosition(), loader.getLastDdlPosition())) {
+        || position >= Math.max(loader.getLastDdlPosition(), cache.getLastDdlPosition())) {
       return false;
     }
     long ddlPosition = getLastDdlPosition(rows);
@@ -269,8 +269,9 @@ public final class ShardReader {
   }
 
   private long getLastDdlPosition(EncodedRows rows) {
+    long loadedPosition = loader.getLastDdlPosition();
     long cachedPosition = cache.getLastDdlPosition(rows.schema().getTable());
-    return Math.min(rows.position(), Math.max(cachedPosition, loader.getLastDdlPosition()));
+    return Math.min(rows.position(), Math.max(loadedPosition, cachedPosition));
   }
 
   /** Returns the cached results of the requests before the first miss. */
