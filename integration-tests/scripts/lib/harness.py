@@ -17,7 +17,7 @@ from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 
-from lib.mysql_client import Connection, MySqlError
+from lib.mysql_client import TLS_CONTEXT, Connection, MySqlError
 
 LAUNCHER = "bin/tidemark"
 FIRST_PORT = int(os.environ.get("FIRST_TEST_PORT", "14000"))
@@ -105,9 +105,15 @@ class HttpClient(HTTPConnection):
 
     def __init__(self, node, api_key, timeout_s=10):
         super().__init__(node["http_url"].split("/")[2], timeout=timeout_s)
+        self.uses_tls = node["http_url"].startswith("https:")
         self.headers = {"Content-Type": "application/json"}
         if api_key:
             self.headers["Authorization"] = f"Bearer {api_key}"
+
+    def connect(self):
+        super().connect()
+        if self.uses_tls:
+            self.sock = TLS_CONTEXT.wrap_socket(self.sock)
 
     def send_request(self, path, body=None):
         self.request("POST" if body else "GET", path, body and json.dumps(body), self.headers)

@@ -1,12 +1,15 @@
-"""U1, U4, U5, U6, A10, A11: a rolling upgrade under load from OLD_CHECKOUT to NEW_CHECKOUT.
+"""U1, U4, U5, U6, A10, A11: an upgrade under load from OLD_CHECKOUT to NEW_CHECKOUT.
 
-Trigger: the old release creates a cluster, API keys, a group offset, a backup and a prepared XA
-transaction. The new release's `rolling-restart` then upgrades it beside writers, HTTP
-consumers, Java consumers of both releases and a gateway of the old release. Checks:
-acknowledged writes on all copies, events and their tokens, read-backs, cascades, group offsets,
-API keys, the XA transaction, `check`, tokens after a restart of the whole cluster, and the
-restore of the old backup. Result: exit status 0 if all hold. This is a regression check.
+Trigger: the old release creates a cluster, rows of varied types, DDL, API keys, group offsets,
+backups and a prepared XA transaction, and fails over. The new release's `rolling-restart` then
+upgrades it beside writers, HTTP consumers, Java consumers of both releases, and a Python consumer
+and a gateway of the old release. The changelog's further steps follow. Checks: acknowledged writes
+on all copies, events and their tokens, read-backs, cascades, group offsets, API keys, the XA
+transaction, `check`, a failover, the features in upgraded_features.py, tokens after a restart of
+the whole cluster, and the restore of the old backups: shard 0 without, and shard 1 with an archived
+log. Result: exit status 0 if all hold. This is a regression check.
 
+Releases from before e2265c8d need --stop-all or --via, and their clients end before the upgrade.
 With --control, the rolling restart keeps the old release, and the checks that need the new
 release are omitted. --mixed-faults first kills and restarts primaries while the releases are
 mixed. TIDEMARK_MYSQL_HOME selects the initial MySQL; --new-mysql-home upgrades MySQL
@@ -14,204 +17,66 @@ afterwards.
 """
 
 import argparse
-import itertools
 import json
 import os
-import random
+import re
 import shutil
 import signal
 import subprocess
-import threading
 import time
-from collections.abc import Callable
-from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 from lib import harness
 from lib.harness import (
     Cluster,
     HttpClient,
-    Subscription,
     assert_minimum,
-    assert_no_violations,
     assert_true,
     has_exited,
-    is_retryable,
     run_check,
     signal_processes,
-    start_thread,
     wait_until,
 )
-from lib.mysql_client import MySqlError
+from upgrade_clients import ConsumerProcess, KafkaConnector
+from upgrade_load import SAMPLE_SQL, SCHEMA, Json, ShardLoad, read_ledger_ids
+from upgraded_features import check_new_features, create_writer_account, run_upgrade_steps
 
-Json = dict[str, Any]
-SCHEMA = """
-CREATE TABLE bars.ledger (id BIGINT PRIMARY KEY, note VARCHAR(20), amount DECIMAL(12, 2),
-  details JSON, created_at TIMESTAMP(6) DEFAULT CURRENT_TIMESTAMP(6));
-CREATE TABLE bars.orders (id INT PRIMARY KEY, version BIGINT, doubled BIGINT AS (version * 2));
-CREATE TABLE bars.carts (id BIGINT PRIMARY KEY);
-CREATE TABLE bars.items (id BIGINT PRIMARY KEY, cart_id BIGINT,
-  FOREIGN KEY (cart_id) REFERENCES bars.carts (id) ON DELETE CASCADE);
-CREATE TABLE bars.payments (id INT PRIMARY KEY);
-INSERT INTO bars.orders (id, version) VALUES (0, 0), (1, 0), (2, 0), (3, 0), (4, 0)"""
-TABLES = "ledger", "orders", "carts", "items", "payments"
 GATEWAY_PORT_OFFSET = 45
-violations: list[str] = []
-
-
-class ShardLoad:
-    """One writer, and one HTTP consumer that reads rows back from random nodes."""
-
-    def __init__(self, cluster: Cluster, shard: int) -> None:
-        self.cluster, self.shard = cluster, shard
-        self.nodes, self.start_token = cluster.wait_for_copies(shard)
-        self.acknowledged_ids: set[int] = set()
-        self.events: list[Json] = []
-        self.read_count = 0
-        self.stop_event = threading.Event()
-        self.all_nodes = [
-            node for entry in cluster.credentials["shards"] for node in entry["nodes"]
-        ]
-        self.subscription = Subscription(
-            cluster, self.all_nodes, shard, self.start_token, self.handle_event
-        )
-        self.writer = start_thread(self.write_rows)
-
-    def write_rows(self) -> None:
-        row_ids = itertools.count(1)
-        while not self.stop_event.wait(0.05):
-            node = random.choice(self.nodes)
-            with suppress(OSError, MySqlError), self.cluster.connect_mysql(node) as connection:
-                while not self.stop_event.wait(options.write_interval_s):
-                    row_id = next(row_ids)
-                    connection.execute_sql(
-                        "BEGIN; INSERT INTO bars.ledger (id, note, amount, details) VALUES "
-                        f"({row_id}, 'é{row_id}', {row_id}.25, JSON_OBJECT('id', {row_id}));"
-                        f"UPDATE bars.orders SET version = {row_id} WHERE id = {row_id % 5};"
-                        f"INSERT INTO bars.carts VALUES ({row_id});"
-                        f"INSERT INTO bars.items VALUES ({row_id}, {row_id});"
-                        f"DELETE FROM bars.carts WHERE id = {row_id - 3}; COMMIT"
-                    )
-                    self.acknowledged_ids.add(row_id)
-
-    def handle_event(self, event: Json) -> None:
-        self.events.append(event)
-        table = event["source"]["table"]
-        if event["op"] == "u" and table == "orders":
-            self.check_read(
-                event, "orders", lambda row: row and row["version"] >= event["after"]["version"]
-            )
-        elif event["op"] == "c" and table == "items":
-            self.check_read(event, "items", lambda row: True)  # Fills the cache.
-        elif event["op"] == "d" and table == "carts":
-            self.check_read(event, "items", lambda row: row is None)
-
-    def check_read(self, event: Json, table: str, is_valid: Callable[[Any], Any]) -> None:
-        node = random.choice(self.nodes)
-        request = {
-            "token": event["token"],
-            "table": f"bars.{table}",
-            "keys": [event["key"]],
-            "timeout_ms": 500,
-        }
-        with closing(self.cluster.connect_http(node)) as client:
-            status, reply = client.request_json("/v1/read", request)
-        self.read_count += status == 200
-        if not (is_valid(reply["rows"][0]) if status == 200 else is_retryable(status, reply)):
-            violations.append(f"{node['id']} returned {reply} for {request}")
-
-    def check_history(self) -> set[int]:
-        """Compare the copies, the live events and replays. Return the ids in bars.ledger."""
-        with self.cluster.connect_mysql(self.cluster.wait_for_nodes(self.shard)[0]) as connection:
-            marker_id = self.cluster.write_marker(connection)
-        self.subscription.wait_for_marker(marker_id)
-        self.subscription.is_closed = True
-        nodes, _ = self.cluster.wait_for_copies(self.shard)
-        query = ";".join(f"SELECT * FROM bars.{table} ORDER BY id" for table in TABLES)
-        copies = [self.cluster.run_sql(node, query) for node in nodes]
-        assert_true(copies[0] == copies[1] == copies[2], f"shard {self.shard}: the copies differ")
-        stored_ids = read_ledger_ids(self.cluster, nodes[0])
-        assert_true(
-            self.acknowledged_ids <= stored_ids,
-            f"lost acknowledged ids {sorted(self.acknowledged_ids - stored_ids)[:10]}",
-        )
-        event_ids = [
-            event["key"]["id"]
-            for event in self.events
-            if event["op"] == "c" and event["source"]["table"] == "ledger"
-        ]
-        assert_true(sorted(event_ids) == sorted(stored_ids), "events differ from bars.ledger")
-        assert_true(
-            any(
-                event["op"] == "c" and event["source"]["table"] == "payments"
-                for event in self.events
-            ),
-            "no event for the XA transaction",
-        )
-        tokens = [event["token"] for event in self.events]
-        assert_true(tokens == sorted(set(tokens)), "the tokens do not increase")
-        for node in nodes:
-            replayed, error = self.cluster.collect_events(
-                node, self.start_token, marker_id, self.shard, 60
-            )
-            assert_true(error is None, f"the replay on {node['id']} failed with {error}")
-            for live_event, event in itertools.zip_longest(self.events[:-1], replayed):
-                assert_true(live_event == event, f"{node['id']} replays {live_event} as {event}")
-        return stored_ids
-
-
-def read_ledger_ids(cluster: Cluster, node: Json) -> set[int]:
-    return {int(row[0]) for row in cluster.run_sql(node, "SELECT id FROM bars.ledger")}
 
 
 def select_release(checkout: Path) -> None:
     harness.LAUNCHER = str(checkout / "bin" / "tidemark")
 
 
-def start_java_consumer(cluster: Cluster, name: str, client_file: Path) -> Path:
-    """Start UpgradeConsumer with the selected release's client, and return its output file."""
-    class_path = subprocess.check_output([harness.LAUNCHER, "classpath"], text=True).strip()
-    output_file = cluster.temporary_directory / f"{name}.out"
-    with output_file.open("w") as output, (cluster.directory / "logs" / name).open("w") as log:
-        cluster.commands.append(
-            subprocess.Popen(
-                [
-                    "java",
-                    "-Xmx256m",
-                    "-XX:+UseSerialGC",
-                    "-XX:TieredStopAtLevel=1",
-                    "-cp",
-                    class_path,
-                    Path(__file__).with_name("UpgradeConsumer.java"),
-                    client_file,
-                    name,
-                ],
-                stdout=output,
-                stderr=log,
+def enable_tls(cluster: Cluster) -> None:
+    """Restart the nodes with a bind_host outside loopback, where their listeners use TLS."""
+    cluster.run_command("stop")
+    config_file = cluster.directory / "cluster.yaml"
+    config_file.write_text(
+        re.sub(r"(?m)^( +)host: .*", r"\g<0>\n\1bind_host: 0.0.0.0", config_file.read_text())
+    )
+    cluster.run_launcher("certificates", "renew")  # Rewrites client.json.
+    cluster.credentials = json.loads((cluster.directory / "client.json").read_text())
+    cluster.run_command("start")
+    assert_true(cluster.wait_for_nodes()[0]["http_url"].startswith("https:"), "TLS is not in use")
+
+
+def start_gateway(cluster: Cluster) -> subprocess.Popen[bytes]:
+    """Start a gateway of the selected release, and write gateway.json, which lists it."""
+    address = f"127.0.0.1:{cluster.base_port + GATEWAY_PORT_OFFSET}"
+    arguments = ["gateway", "--listen", address]
+    if options.tls:
+        directory = cluster.temporary_directory / "gateway"
+        if not directory.exists():
+            cluster.run_launcher(
+                "certificates", "issue-gateway", "--host", "127.0.0.1", "--output", directory
             )
-        )
-    wait_until(lambda: "handled" in output_file.read_text(), f"the first event of {name}", 90, 0.5)
-    return output_file
-
-
-def check_java_output(output_file: Path, expected_rows: set[tuple[int, int]]) -> None:
-    def read_rows(kind: str) -> list[tuple[int, int]]:
-        lines = [line.split() for line in output_file.read_text().split("\n")[:-1]]
-        assert_no_violations(
-            f"{output_file.stem}: {' '.join(words)}" for words in lines if words[0] == "violation"
-        )
-        return [(int(words[1]), int(words[2])) for words in lines if words[0] == kind]
-
-    for kind in "event", "handled":
-        wait_until(
-            lambda: set(read_rows(kind)) == expected_rows,
-            f"all '{kind}' lines of {output_file.stem}",
-            60,
-            0.5,
-        )
-    assert_true(len(read_rows("event")) == len(expected_rows), f"{output_file.stem}: duplicates")
+        arguments.append(f"--certificates={directory}")
+    client_file = cluster.temporary_directory / "gateway.json"
+    gateways = [{"address": address, "tls": options.tls}]
+    client_file.write_text(json.dumps({**cluster.credentials, "gateways": gateways}))
+    return cluster.spawn_launcher(*arguments)
 
 
 def check_api_keys(cluster: Cluster, loads: list[ShardLoad]) -> None:
@@ -273,37 +138,116 @@ def run_mixed_faults(cluster: Cluster) -> None:
             )
 
 
-def check_restore(cluster: Cluster, load: ShardLoad, expected_ids: set[int]) -> None:
-    nodes = cluster.wait_for_nodes()
+def fail_over(cluster: Cluster) -> None:
+    """Kill the primary of each shard, and restart it with the selected release."""
+    for shard in range(cluster.shard_count):
+        cluster.kill_node(cluster.wait_for_nodes(shard)[0])
+    for shard in range(cluster.shard_count):
+        cluster.wait_for_primary(60, shard)
+    cluster.run_command("start")
+
+
+def check_refusal(cluster: Cluster) -> None:
+    """Start one replica with the new release, and then follow the step that its log names."""
+    replica = cluster.wait_for_nodes()[1]
+    signal_processes([replica["pid"]], signal.SIGTERM)
+    wait_until(lambda: has_exited(replica["pid"]) and has_exited(replica["mysql_pid"]), "node exit")
+    select_release(options.new_checkout)
+    start_command = cluster.spawn_command("start")
+    log_file = cluster.directory / "logs" / f"{replica['id']}.log"
+    wait_until(
+        lambda: "upgrade all nodes of the shard to e2265c8d" in log_file.read_text(),
+        f"the upgrade step in {log_file}",
+        60,
+        0.5,
+    )
+    start_command.wait()
+    time.sleep(10)  # A node that accepted its peers would become a replica.
+    primary, *others = cluster.get_nodes()
+    [refusing_node] = [node for node in others if node["id"] == replica["id"]]
+    assert_true(refusing_node["role"] != "replica", f"{replica['id']} follows an older release")
+    print(f"{replica['id']} reports: {refusing_node['detail']}")
+    cluster.run_sql(primary, "INSERT INTO bars.samples (id) VALUES (4)")  # The old nodes go on.
+    select_release(options.via)
+    restart_node(cluster, refusing_node, signal.SIGTERM)
+    cluster.wait_for_nodes()
+    cluster.run_launcher("rolling-restart", "--timeout", "2m")
+
+
+def upgrade_nodes(cluster: Cluster) -> None:
+    if options.via:
+        check_refusal(cluster)
+    if options.mixed_faults:
+        run_mixed_faults(cluster)
+    if options.stop_all:
+        nodes = cluster.wait_for_nodes()
+        signal_processes([node["pid"] for node in nodes], signal.SIGSTOP)  # Prevents role changes.
+        for node in nodes:
+            cluster.kill_node(node)
+        cluster.run_command("stop")
+        select_release(options.new_checkout)
+        cluster.run_command("start")
+    else:
+        select_release(options.new_checkout)
+        cluster.run_launcher("rolling-restart", "--timeout", "2m")
+    for log_file in cluster.directory.glob("logs/s*.log"):
+        # A clone would hide a data directory that the new release cannot open.
+        assert_true("cloning" not in log_file.read_text(), f"{log_file.stem} was cloned")
+    if options.replace_primary:
+        cluster.run_launcher("replace-node", "--node-id", cluster.wait_for_nodes()[0]["id"])
+    if options.new_mysql_home:
+        os.environ["TIDEMARK_MYSQL_HOME"] = str(options.new_mysql_home)
+        cluster.run_launcher("rolling-restart", "--timeout", "2m")
+
+
+def take_backup(cluster: Cluster, load: ShardLoad) -> set[int]:
+    """Return the ids that the backup must have."""
+    backup_ids = set(load.acknowledged_ids)
+    time.sleep(1)  # The backup of d0cc66c does not wait for a replica's applier.
+    cluster.run_launcher(
+        "backup",
+        f"--config={cluster.directory}/cluster.yaml",
+        f"--node-id={cluster.wait_for_nodes(load.shard)[1]['id']}",
+        f"--output-dir={cluster.temporary_directory}/backup{load.shard}",
+    )
+    return backup_ids
+
+
+def check_restores(cluster: Cluster, loads: list[ShardLoad], backup_ids: list[set[int]]) -> None:
+    directory = cluster.temporary_directory
+    arguments = [[f"--backup-dir={directory}/backup{load.shard}"] for load in loads]
+    if len(loads) > 1 and not (options.control or options.new_mysql_home):
+        if not (directory / "backup1/tidemark-backup.json").exists():
+            shutil.rmtree(directory / "backup1")  # No log continues a backup of d0cc66c.
+            take_backup(cluster, loads[1])
+        cluster.run_launcher("archive", "--shard=1", f"--output-dir={directory}/archive", "--once")
+        arguments[1].append(f"--log-dir={directory}/archive")
+        backup_ids = [backup_ids[0], read_ledger_ids(cluster, cluster.wait_for_nodes(1)[0])]
     cluster.run_command("stop")
-    for node in nodes:
-        shutil.rmtree(cluster.get_data_directory(node))
+    for data_directory in (cluster.directory / "data").iterdir():
+        shutil.rmtree(data_directory)
     os.environ.pop("TIDEMARK_MYSQL_HOME", None)  # A restore needs the series of the backup.
     if initial_mysql_home and not options.new_mysql_home:
         os.environ["TIDEMARK_MYSQL_HOME"] = initial_mysql_home
-    cluster.run_launcher(
-        "restore",
-        "--config",
-        cluster.directory / "cluster.yaml",
-        "--shard",
-        0,
-        "--backup-dir",
-        cluster.temporary_directory / "backup",
-    )
+    for shard, shard_arguments in enumerate(arguments):
+        config_option = f"--config={cluster.directory}/cluster.yaml"
+        cluster.run_launcher("restore", config_option, f"--shard={shard}", *shard_arguments)
     cluster.run_command("start")
-    nodes, token = cluster.wait_for_copies()
-    assert_true(options.control or token > load.events[-1]["token"], f"{token} sorts too early")
-    for node in nodes:
-        assert_true(expected_ids <= read_ledger_ids(cluster, node), "the restore lacks writes")
-        _, reply = cluster.connect_http(node).request_json(
-            "/v1/read", {"token": load.start_token, "table": "bars.orders", "keys": [{"id": 1}]}
-        )
-        assert_true("INVALID_TOKEN" in str(reply), f"an earlier token gives {reply}")
+    for load, expected_ids in zip(loads, backup_ids):
+        nodes, token = cluster.wait_for_copies(load.shard)
+        assert_true(options.control or token > load.events[-1]["token"], f"{token} sorts too early")
+        request = {"token": load.start_token, "table": "bars.orders", "keys": [{"id": 1}]}
+        for node in nodes:
+            assert_true(expected_ids <= read_ledger_ids(cluster, node), "the restore lacks writes")
+            _, reply = cluster.connect_http(node).request_json("/v1/read", request)
+            assert_true("INVALID_TOKEN" in str(reply), f"an earlier token gives {reply}")
 
 
 def run_upgrade(cluster: Cluster) -> str:
     directory, shards = cluster.temporary_directory, range(cluster.shard_count)
-    client_file, gateway_file = cluster.directory / "client.json", directory / "gateway.json"
+    client_file = cluster.directory / "client.json"
+    if options.tls:
+        enable_tls(cluster)
     for shard in shards:
         cluster.run_sql(cluster.wait_for_nodes(shard)[0], SCHEMA)
     for name in "valid", "revoked":
@@ -311,67 +255,74 @@ def run_upgrade(cluster: Cluster) -> str:
             "keys", "create", name, "--table", "bars.orders", "--output", directory / f"{name}.json"
         )
     cluster.run_launcher("keys", "revoke", "revoked")
-    loads = [ShardLoad(cluster, shard) for shard in shards]
-    gateway_address = f"127.0.0.1:{cluster.base_port + GATEWAY_PORT_OFFSET}"
-    cluster.spawn_launcher("gateway", "--listen", gateway_address)
-    gateway_file.write_text(
-        json.dumps(
-            {**cluster.credentials, "gateways": [{"address": gateway_address, "tls": False}]}
-        )
-    )
-    output_files = [
-        start_java_consumer(cluster, "old-client", client_file),
-        start_java_consumer(cluster, "old-client-old-gateway", gateway_file),
-    ]
+    create_writer_account(cluster)
+    loads = [ShardLoad(cluster, shard, options.write_interval_s) for shard in shards]
+    for load in loads:
+        cluster.run_sql(load.nodes[0], SAMPLE_SQL)
+    start_old_consumer = partial(ConsumerProcess, cluster, options.old_checkout)
+    start_new_consumer = partial(ConsumerProcess, cluster, options.new_checkout)
+    former_member = start_old_consumer("java", client_file, "resumed")
+    consumers, gateway = [], None
+    if not (options.stop_all or options.via):
+        gateway, gateway_file = start_gateway(cluster), directory / "gateway.json"
+        consumers = [
+            start_old_consumer("java", client_file, "direct"),
+            start_old_consumer("java", gateway_file, "old-through-gateway"),
+            start_old_consumer("python", client_file, "python"),
+            start_new_consumer("java", client_file, "new-direct"),
+            start_new_consumer("java", gateway_file, "new-through-gateway"),
+        ]
+    if connector := options.kafka and KafkaConnector(cluster):
+        connector.restart_worker(options.old_checkout)
     cluster.run_launcher("groups", "reset", "idle", "--to", "latest")
     idle_offsets = read_idle_offsets(cluster)
     assert_minimum(len(idle_offsets), cluster.shard_count, "offsets of the group 'idle'")
-    backup_ids = set(loads[0].acknowledged_ids)
-    time.sleep(1)  # The backup of d0cc66c does not wait for a replica's applier.
-    cluster.run_launcher(
-        "backup",
-        "--config",
-        cluster.directory / "cluster.yaml",
-        "--node-id",
-        cluster.wait_for_nodes()[1]["id"],
-        "--output-dir",
-        directory / "backup",
-    )
+    backup_ids = [take_backup(cluster, load) for load in loads]
+    former_member.process.kill()
+    fail_over(cluster)
     for shard in shards:
         cluster.run_sql(
             cluster.wait_for_nodes(shard)[0],
             "XA START 'x'; INSERT INTO bars.payments VALUES (1); XA END 'x'; XA PREPARE 'x'",
         )
 
-    select_release(options.new_checkout)
-    output_files.append(start_java_consumer(cluster, "new-client", client_file))
-    if options.mixed_faults:
-        run_mixed_faults(cluster)
-    select_release(options.new_checkout)
-    cluster.run_launcher("rolling-restart", "--timeout", "2m")
-    if options.replace_primary:
-        cluster.run_launcher("replace-node", "--node-id", cluster.wait_for_nodes()[0]["id"])
-    if options.new_mysql_home:
-        os.environ["TIDEMARK_MYSQL_HOME"] = str(options.new_mysql_home)
-        cluster.run_launcher("rolling-restart", "--timeout", "2m")
+    upgrade_nodes(cluster)
     for shard in shards:
         cluster.run_sql(
             cluster.wait_for_nodes(shard)[0],
             "XA COMMIT 'x'; ALTER TABLE bars.orders ADD COLUMN note INT",
         )
+    resumed_member = start_new_consumer("java", client_file, "resumed")
+    if not options.control:
+        run_upgrade_steps(cluster)
+    fail_over(cluster)
     time.sleep(5)
+    if gateway:
+        gateway.terminate()
+        gateway.wait()
+        start_gateway(cluster)
+        time.sleep(5)
 
     expected_rows = set()
+
+    def check_consumers() -> None:
+        resumed_member.check_output(expected_rows, set(former_member.read_rows("handled")))
+        for consumer in consumers:
+            consumer.check_output(expected_rows, set())
+        if connector:
+            connector.check_records(expected_rows)
+
     for load in loads:
         load.stop_event.set()
         load.writer.join()
     for load in loads:
-        assert_minimum(len(load.acknowledged_ids), 100, "acknowledged transactions")
-        assert_minimum(load.read_count, 100, "HTTP read-backs")
-        expected_rows |= {(load.shard, row_id) for row_id in load.check_history()}
-    assert_no_violations(violations)
-    for output_file in output_files:
-        check_java_output(output_file, expected_rows)
+        stored_ids = load.check_history()
+        expected_rows |= {(load.shard, row_id) for row_id in stored_ids}
+        if not options.control:
+            check_new_features(cluster, load, stored_ids)
+    check_consumers()
+    if connector:
+        connector.restart_worker(options.new_checkout)
     if not options.control:
         cluster.run_launcher("check")
     for is_restarted in False, True:
@@ -388,9 +339,8 @@ def run_upgrade(cluster: Cluster) -> str:
         expected_rows.add((load.shard, 0))
         result = cluster.collect_events(nodes[1], load.events[-1]["token"], marker_id, load.shard)
         assert_true(result == ([], None), f"a resume after the restart gives {result}")
-    for output_file in output_files:
-        check_java_output(output_file, expected_rows)
-    check_restore(cluster, loads[0], backup_ids)
+    check_consumers()
+    check_restores(cluster, loads, backup_ids)
     return (
         f"no violation in {len(expected_rows)} transactions, "
         f"{sum(len(load.events) for load in loads)} events and "
@@ -414,6 +364,18 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("old_checkout", type=parse_path)
 parser.add_argument("new_checkout", type=parse_path)
 parser.add_argument("--control", action="store_true")
+parser.add_argument(
+    "--stop-all",
+    action="store_true",
+    help="upgrade all nodes together, after SIGKILL to shard 0 and a clean stop of shard 1",
+)
+parser.add_argument(
+    "--via",
+    type=parse_path,
+    help="a checkout of e2265c8d to upgrade to first, after the new release has refused its peers",
+)
+parser.add_argument("--tls", action="store_true", help="the nodes then listen on all interfaces")
+parser.add_argument("--kafka", action="store_true", help="also run the old Kafka connector")
 parser.add_argument("--mixed-faults", action="store_true")
 parser.add_argument("--replace-primary", action="store_true", help="run replace-node under load")
 parser.add_argument("--new-mysql-home", type=parse_path)
