@@ -230,7 +230,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 - [A restarted MySQL loaded the certificate that its node had refused](bugs/mysql-loads-refused-certificate.md)
 - [A kill caused a clone of intact data](bugs/needless-clones.md)
 - [A shard that was added or restored during a rotation refused the old password](bugs/new-shard-refuses-old-password.md)
-- [A Java client of release 0.1.0 builds an invalid token after a fork (open)](bugs/old-client-token-after-fork.md)
+- [A Java client of release 0.1.0 builds an invalid token after a fork (no longer supported)](bugs/old-client-token-after-fork.md)
 - [A peer's old disk image readmitted a replaced machine](bugs/old-configuration-readmits-replaced-machine.md)
 - [A node of release 0.1.0 refuses an upgraded node's snapshot token (open)](bugs/old-node-refuses-snapshot-token.md)
 - [A change that MySQL omitted can have no row event (open)](bugs/omitted-change-without-repair-event.md)

@@ -80,6 +80,6 @@ The verdicts come from reading the code, the tests and the manual; no test was r
 | X69 | A client follows only `ca_certificate`, yet a `JdbcClient` follows its password | **Fixed**: `consuming.md` and the Javadoc of `JdbcClient.connect` |
 | X70 | Replicas answer without a primary, yet a node without a leader refuses | **Fixed**: `http-api.md`, `runbook.md` |
 | X71 | A waiting read uses no thread, yet a thread runs waiting reads | **Fixed**: `architecture.md` |
-| X72 | All versions work together, yet an older Java client gets `INVALID_TOKEN` after a fork | **Open** for clients of d0cc66c: [each change of the server would be worse](old-client-token-after-fork.md). The changelog has the upgrade step, and `NewHistoryIT` an expected-failure test |
+| X72 | All versions work together, yet an older Java client gets `INVALID_TOKEN` after a fork | **Unsupported** since e2265c8d is the oldest supported client. For those of d0cc66c, [each change of the server would be worse](old-client-token-after-fork.md). The changelog has the upgrade step |
 | X73 | A slow subscriber delays nobody, yet delays large rows on a gateway | **Fixed**: `delivery.md` |
 | X74 | The current build and the earlier release are both 0.1.0 | **Fixed** in the manual, which names releases by commit and unpacks each into a new directory. The version stays, because applications depend on the client's coordinates |

@@ -1,4 +1,4 @@
-# A Java client of release 0.1.0 builds an invalid token after a fork (open)
+# A Java client of release 0.1.0 builds an invalid token after a fork (no longer supported)
 
 **How it shows.** It reads with an event's token from before a fork, and passes the result's token to another read, which fails with `INVALID_TOKEN`. Events' own tokens keep working.
 
@@ -13,4 +13,4 @@
 | Refuse the first read | Plain read-backs, which work, would fail |
 | Send old clients all events with the current history | Redelivered events would have other tokens, and those received before the fork would still fail |
 
-**Test.** `NewHistoryIT.acceptsTheResultTokenThatAClientOfTheFirstReleaseBuildsAfterAFork` sends that client's frames, and is expected to fail.
+**Outcome.** Clients from before e2265c8d are no longer supported, so the known issue and its expected-failure test were removed.

@@ -1,5 +1,6 @@
 package io.tidemark.it.client;
 
+import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +20,7 @@ import io.tidemark.protocol.Token;
 import io.tidemark.protocol.json.Json;
 import io.tidemark.protocol.row.TableName;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +32,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pauses, resumes, skips and backfills groups, also across a failover. */
 class GroupControlIT {
@@ -206,6 +211,34 @@ class GroupControlIT {
     }
     assertThat(listIds("customers")).hasSize(CUSTOMER_COUNT);
     assertThat(listIds("notes")).isEmpty();
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "A cursor that names a table outside the member's key restarts the whole snapshot",
+      withExceptions = AssertionError.class)
+  void backfillOfAnUnreadableTableSendsNoOtherTable(@TempDir Path directory) throws Exception {
+    assertThat(runSetup(() -> listAddressesAfterUnreadableBackfill(directory))).isEmpty();
+  }
+
+  private List<Long> listAddressesAfterUnreadableBackfill(Path directory) throws Exception {
+    Path keyFile = directory.resolve("client.json");
+    cluster
+        .runCommand("keys", "create", "mailer", "--table=shop.addresses", "--output=" + keyFile)
+        .assertSuccess();
+    var request = SubscriptionRequest.builder().build();
+    var options = GroupOptions.of("mailer");
+    try (TidemarkClient mailer = TidemarkClient.connect(keyFile)) {
+      try (GroupConsumer member = mailer.joinGroup(options, request, handled::add)) {
+        cluster.waitUntil("the group has an offset", member::isSnapshotComplete);
+      }
+      cluster.runCommand("groups", "backfill", "mailer", "--table=shop.secrets").assertSuccess();
+      try (GroupConsumer member = mailer.joinGroup(options, request, handled::add)) {
+        cluster.waitUntil("the backfill ends", member::isSnapshotComplete);
+      }
+    }
+    return listIds("addresses");
   }
 
   @Test

@@ -1,12 +1,8 @@
 package io.tidemark.it.client;
 
-import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.EventHandler;
 import io.tidemark.client.GroupConsumer;
@@ -21,19 +17,11 @@ import io.tidemark.mysql.control.DurableFiles;
 import io.tidemark.mysql.testing.TestPorts;
 import io.tidemark.protocol.ChangeEvent;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.HostPort;
 import io.tidemark.protocol.NodeRole;
 import io.tidemark.protocol.ReadResult;
 import io.tidemark.protocol.Token;
 import io.tidemark.protocol.row.Key;
 import io.tidemark.protocol.row.TableName;
-import io.tidemark.protocol.wire.FrameType;
-import io.tidemark.protocol.wire.Frames;
-import io.tidemark.protocol.wire.Message;
-import io.tidemark.protocol.wire.MessageCodec;
-import io.tidemark.protocol.wire.ReadRequestCodec;
-import java.io.DataInputStream;
-import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -45,12 +33,10 @@ import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tokens and groups meet a shard whose log has forked, or was restored or created later. */
 @Timeout(600)
@@ -245,71 +231,6 @@ class NewHistoryIT {
                 .postJson("s0-a", "/v1/groups/heartbeat", heartbeat)
                 .body()
                 .contains(expectedOffset));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "A client of the first release joins its request's history with the result's position",
-      withExceptions = AssertionError.class)
-  void acceptsTheResultTokenThatAClientOfTheFirstReleaseBuildsAfterAFork() throws Exception {
-    ByteBuf reply =
-        runSetup(
-            () -> {
-              insertOrder(0);
-              Token kept = cluster.getCommitToken(client, 0);
-              cluster.waitUntil(
-                  "s0-c has the order",
-                  () -> cluster.getStatus("s0-c").durablePosition() == kept.position());
-              cluster.stopNode("s0-c");
-              eraseNodes("s0-a", "s0-b");
-              cluster.start();
-              insertOrder(0);
-              // The node's state then follows the fork.
-              readWithoutCapabilities(cluster.getCommitToken(client, 0));
-              ByteBuf result = readWithoutCapabilities(kept);
-              assertThat(Frames.getType(result, 0)).isEqualTo(FrameType.READ_RESULT);
-              return readWithoutCapabilities(
-                  Token.endOf(kept.historyId(), 0, result.getLong(Frames.HEADER_BYTES)));
-            });
-
-    assertThat(findErrorCode(reply)).isNotEqualTo(ErrorCode.INVALID_TOKEN);
-  }
-
-  /** Reads with the first release's frames, and returns the result or a non-retryable error. */
-  private static ByteBuf readWithoutCapabilities(Token token) throws Exception {
-    while (true) {
-      ByteBuf request = Unpooled.buffer();
-      String apiKey = cluster.getClientConfig().adminKey();
-      MessageCodec.writeMessage(
-          request, new Message.Hello(0, Frames.PROTOCOL_VERSION, apiKey, "old"));
-      MessageCodec.writeMessage(request, new Message.DefineTable(0, TableName.parse(TABLE)));
-      ReadRequestCodec.writeRequest(request, 1, token, 60_000, 0, List.of(Key.of(lastOrderId)));
-      HostPort address = HostPort.parse(cluster.getClientConfig().getNodes(0).get(0).address());
-      ByteBuf frame;
-      try (var socket = new Socket(address.host(), address.port())) {
-        socket.getOutputStream().write(ByteBufUtil.getBytes(request));
-        var input = new DataInputStream(socket.getInputStream());
-        do {
-          int frameBytes = input.readInt();
-          frame =
-              Unpooled.buffer()
-                  .writeInt(frameBytes)
-                  .writeBytes(input.readNBytes(frameBytes - Integer.BYTES));
-        } while (Frames.getId(frame, 0) != 1 && findErrorCode(frame) == null);
-      }
-      ErrorCode code = findErrorCode(frame);
-      if (code == null || !code.isRetryable()) {
-        return frame;
-      }
-      Thread.sleep(100);
-    }
-  }
-
-  private static ErrorCode findErrorCode(ByteBuf frame) {
-    return Frames.getType(frame, 0) == FrameType.ERROR
-        ? ((Message.Failure) MessageCodec.readMessage(frame.duplicate())).code()
-        : null;
   }
 
   private static HttpRequest createPost(String path, String fields) {

@@ -11,6 +11,7 @@ import io.tidemark.protocol.json.Json;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -294,6 +295,36 @@ class KnownIssuesIT {
             });
 
     assertThat(event.at("/before/n").asInt()).as("%s", event).isZero();
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "The log does not show which rows the first level of a cascade has deleted",
+      withExceptions = AssertionError.class)
+  void secondLevelCascadeEventHasValues() throws Exception {
+    JsonNode event =
+        runSetup(
+            () -> {
+              String childSql =
+                  "CREATE TABLE shop.%s (id INT PRIMARY KEY,"
+                      + " FOREIGN KEY (id) REFERENCES shop.%s (id) ON DELETE CASCADE)";
+              cluster.executeSql(
+                  0,
+                  "CREATE TABLE shop.pallets (id INT PRIMARY KEY)",
+                  childSql.formatted("crates", "pallets"),
+                  childSql.formatted("bottles", "crates"),
+                  "INSERT INTO shop.pallets VALUES (1)",
+                  "INSERT INTO shop.crates VALUES (1)",
+                  "INSERT INTO shop.bottles VALUES (1)");
+              String start = waitForCommitToken();
+              cluster.executeSql(0, "DELETE FROM shop.pallets");
+              JsonNode cascade = readFirstEvent("shop.bottles", start);
+              assertThat(cascade.get("op").asText()).isEqualTo("cascade");
+              return cascade;
+            });
+
+    assertThat(event.at("/before/id")).as("%s", event).hasToString("1");
   }
 
   private static JsonNode readFirstUpdate(String table, String from) throws Exception {

@@ -129,28 +129,33 @@ class KafkaConnectIT {
             shard, "CREATE DATABASE shop", "CREATE TABLE shop.notes (id INT KEY, body LONGTEXT)");
       }
       cluster.executeSql(0, "INSERT shop.notes VALUES (1, REPEAT('x', 2000000))");
-      kafka.startWorker(
-          """
+      return runTaskUntilFailure(kafka, cluster);
+    }
+  }
+
+  /** Returns the task's status once it has failed, or after a timeout. */
+  static String runTaskUntilFailure(KafkaProcesses kafka, TestCluster cluster) throws Exception {
+    kafka.startWorker(
+        """
           name=notes
           key.include.shard=true
           connector.class=io.tidemark.kafka.TidemarkSourceConnector
           topic.prefix=prod
           tidemark.client.config=%s
           """
-              .formatted(cluster.getClientConfigFile()));
-      var request = HttpRequest.newBuilder(kafka.getRestUri("/connectors/notes/tasks/0/status"));
-      var unused =
-          Polling.waitUntil(
-              TestCluster.TIMEOUT,
-              () -> {
-                try {
-                  return cluster.sendHttpRequest(request).body().contains("FAILED");
-                } catch (IOException e) {
-                  return false; // The worker does not listen yet.
-                }
-              });
-      return cluster.sendHttpRequest(request).body();
-    }
+            .formatted(cluster.getClientConfigFile()));
+    var request = HttpRequest.newBuilder(kafka.getRestUri("/connectors/notes/tasks/0/status"));
+    var unused =
+        Polling.waitUntil(
+            TestCluster.TIMEOUT,
+            () -> {
+              try {
+                return cluster.sendHttpRequest(request).body().contains("FAILED");
+              } catch (IOException e) {
+                return false; // The worker does not listen yet.
+              }
+            });
+    return cluster.sendHttpRequest(request).body();
   }
 
   private static void assertSelectionLimitsRowsAndColumns(KafkaProcesses kafka, TestCluster cluster)

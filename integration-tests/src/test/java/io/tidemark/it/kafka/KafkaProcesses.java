@@ -35,7 +35,7 @@ final class KafkaProcesses implements AutoCloseable {
     return directory.resolve("offsets");
   }
 
-  void startBroker() throws IOException, InterruptedException {
+  void startBroker(String... extraProperties) throws IOException, InterruptedException {
     Path config =
         Files.writeString(
             directory.resolve("broker.properties"),
@@ -48,7 +48,8 @@ final class KafkaProcesses implements AutoCloseable {
             offsets.topic.replication.factor=1
             log.dirs=%3$s
             """
-                .formatted(brokerAddress, TestPorts.reservePort(), directory.resolve("data")));
+                    .formatted(brokerAddress, TestPorts.reservePort(), directory.resolve("data"))
+                + String.join("\n", extraProperties));
     String clusterId = "--cluster-id=" + Uuid.randomUuid();
     assertThat(startJava("kafka.tools.StorageTool", "format", clusterId, "-c", config).waitFor())
         .isZero();

@@ -1,5 +1,6 @@
 package io.tidemark.it.schema;
 
+import static io.tidemark.it.support.TestSetup.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.it.support.TestCluster;
@@ -17,10 +18,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quarantine covers only the tables that can differ, and follows each difference. */
 @Timeout(300)
@@ -78,8 +81,7 @@ class NarrowQuarantineIT {
 
     assertThat(listQuarantinedTables()).containsExactly("shop.coupons");
     String replicaId = cluster.getReplicas(0).get(0).id();
-    String body = "{\"token\": \"%s\", \"table\": \"shop.items\", \"where\": {\"parent\": 2}}";
-    assertThat(cluster.postJson(replicaId, "/v1/read", body.formatted(copies.getToken())).body())
+    assertThat(readChildren(replicaId, "items", 2))
         .contains("\"id\":7", "\"node\":\"" + replicaId + "\"");
   }
 
@@ -155,6 +157,58 @@ class NarrowQuarantineIT {
     assertThat(countQuarantines()).isGreaterThan(startCount);
     copies.waitUntilEqual();
     cluster.assertAllCopiesReturn("SELECT id FROM shop.parcels WHERE parent = 1", "8");
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "A cause in the log quarantines all rows of a table, and not only those it can reach",
+      withExceptions = AssertionError.class)
+  void replicasServeTheRowsThatACascadeCannotHaveReached() throws Exception {
+    String replicaId = cluster.getReplicas(0).get(0).id();
+    String response =
+        runSetup(
+            () -> {
+              holdQuarantine("items", "UPDATE shop.items SET parent = 2 WHERE id = 1");
+              executeSql("DELETE FROM orders WHERE id = 1");
+              waitUntilApplied();
+              String body = readChildren(replicaId, "parcels", 3);
+              assertThat(body).contains("\"id\":3");
+              return body;
+            });
+
+    assertThat(response).contains("\"node\":\"" + replicaId + "\"");
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "A savepoint under LOCK TABLES leaves the same events as a failed statement",
+      withExceptions = AssertionError.class)
+  void savepointUnderLockTablesQuarantinesNothing() throws Exception {
+    double startCount = runSetup(NarrowQuarantineIT::countQuarantines);
+
+    double endCount =
+        runSetup(
+            () -> {
+              executeSql(
+                  "SET autocommit = 0",
+                  "LOCK TABLES coupons WRITE",
+                  "INSERT INTO coupons VALUES (5, 9, NULL)",
+                  "SAVEPOINT second_coupon",
+                  "INSERT INTO coupons VALUES (6, 9, NULL)",
+                  "COMMIT");
+              return countQuarantines();
+            });
+
+    assertThat(endCount).isEqualTo(startCount);
+  }
+
+  private static String readChildren(String nodeId, String table, int parentId) throws Exception {
+    String body = "{\"token\": \"%s\", \"table\": \"shop.%s\", \"where\": {\"parent\": %d}}";
+    return cluster
+        .postJson(nodeId, "/v1/read", body.formatted(copies.getToken(), table, parentId))
+        .body();
   }
 
   private static void importParcelBesideCascade(int itemId) throws Exception {
