@@ -101,5 +101,5 @@ New consumers started on their zone's first gateway, all 100 in `PoolBalanceTest
 - A replica of 2 usable cores needs about 20 s to compile its code under full load, and 300 consumers that start together are seconds behind by then.
 - A read-back needs the consumer to run twice. On a host that withholds 40% of the cores, no server can hide that.
 - A gateway holds about 7 s of `mixed` for each of 16 shards. Beyond that each subscriber gets its own relay and its reads are forwarded: 161 of 167 subscriptions were behind, 88% of the reads missed, and the gateway did not recover.
-  Such a client should use the replicas until it is live. That is not built.
+  Such a client should use the replicas until it is live. That was built later, and [was not the cause](mixed-traffic.md#the-collapse-through-gateways).
 - HTTP streams are not moved gradually, and a starved consumer's CPU profile is [flat](hot-path.md#what-stands-in-the-way).
