@@ -54,3 +54,33 @@ Cores by thread, over the three nodes and without TLS:
 
 Our first guess was the binlog's fsync, which moved from MySQL to the node, because the commit p99 was 1.3 ms higher with TLS. Without TLS and after a longer warm-up the commit p99 is within the old range, which speaks against it.
 The difference is in nearly every second, so it is no stall.
+
+Our second guess was that the new pacing sends more often. One further pair of runs, without TLS and on MySQL 9.3.0, refuted it. The host withheld 0.1 cores from the first and 0.7 from the second, which inflates the second's figures.
+
+| Commit | Read-back p99 | Socket writes/s | The listener's user cores | Its kernel cores |
+| --- | --- | --- | --- | --- |
+| e2265c8d | 10.1 | 120,400 | 0.65 | 2.02 |
+| b9416507 | 13.0 | 118,200 | 0.89 | 2.32 |
+
+So a delivery runs about a third more user code. The candidates are "unchanged" answers, batched frames, counters per API key, admission and the round-trip probe; no method profile divides the cost among them.
+For the p99 we suspect, untested, that `DeliveryQueue` lets an event wait for 1.5 intervals when no later event wakes the thread before its timer.
+
+**Nothing was changed.** No single small cause showed, the same code sends a quarter of the bytes over TLS, and a change to the pacing needs separate machines to be judged.
+
+## The other figures
+
+docs/performance.md has the results at b9416507. None alternated with an older commit, and all but the commit rate ran on 10 or 11 cores beside two other benchmarks, against 14 cores [before](earlier-figures.md).
+
+| Figure | Before | Now |
+| --- | --- | --- |
+| Commits/s with 128 writers | 12,675 to 14,652, without flow control | 9,024 to 9,601, which is near the apply rate of both |
+| Cached reads, 256 per write among 1,500 rows, million/s | 2.89 to 4.28; Valkey 1.11 to 1.79 | 2.54 and 2.63; Valkey 1.38 and 0.86 |
+| Replay from a restarted node, Java from the first event, million/s | 0.87 to 1.06 | 0.51 and 0.53 |
+| The same over HTTP | 1.07 to 1.23 | 0.54 and 0.63 |
+| A Java snapshot's first pass, rows/s | 304,000, after live traffic had warmed the node | 194,000 twice |
+| `slow-servers.sh replicas 600 24 7`, p99 of its five cases | 12, 18, 10, 16, 65 | 12, 17, 12, 13, 101 in one run |
+
+**Replays may have become slower by up to half.** Fewer cores and busy neighbors can explain a part of that, since Valkey lost a third too. Only alternating runs with e2265c8d can tell.
+
+The first of three rounds exceeded its timeout of 230 s and gave no result. It also generated the replay's log, and was the only one with `slow-servers.sh gateways` and `group-handlers.sh`, so those two have no new figures. We do not know which benchmark was late.
+The rolling restart misses its target of 100 ms in every second but those of the switchover, and the resumed consumers that of twice the live p99. Their rate was not compared with a cached run.
