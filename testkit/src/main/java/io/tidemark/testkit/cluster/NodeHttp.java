@@ -78,6 +78,12 @@ public final class NodeHttp {
       // After a failure of an implicit connect, getResponseCode would connect again.
       connection.connect();
       return connection.getResponseCode();
+    } catch (RuntimeException e) {
+      // The JDK can throw a NullPointerException if the timer disconnects it between two steps.
+      if (timer.isDone()) {
+        throw new IOException("no response within the timeout of " + timeout.toMillis() + " ms", e);
+      }
+      throw e;
     } finally {
       timer.cancel(false);
     }
