@@ -68,7 +68,10 @@ public final class ReadBackLoad implements AutoCloseable {
     jdbc = JdbcClient.connect(config);
     try (Connection connection = jdbc.getPrimaryDataSource(shard).getConnection();
         Statement statement = connection.createStatement()) {
-      statement.execute("CREATE DATABASE IF NOT EXISTS shop");
+      // IF NOT EXISTS would wait for the metadata lock of a prepared XA transaction in it.
+      if (!statement.executeQuery("SHOW DATABASES LIKE 'shop'").next()) {
+        statement.execute("CREATE DATABASE IF NOT EXISTS shop");
+      }
       statement.execute(
           "CREATE TABLE " + table + " (id INT PRIMARY KEY, version BIGINT, write_id BIGINT)");
       statement.execute("INSERT INTO " + table + " VALUES (1, 0, 0)");
