@@ -39,6 +39,7 @@ All had 6 cores of a loaded machine, and no `disk-*` fault. The counts add the p
 | `features`, seed 2 | 20 | 103,396 | 1,601,310 | 937,338 | 23,231 | 182,393 | 0 |
 | `features`, seed 3, gateways, observers and long partitions | 18 | 89,388 | 1,410,878 | 876,157 | 22,656 | 166,229 | 0 |
 | `features`, seed 4, at dd7a80df | 14 | | | | | | Failed without a verdict |
+| The same at 0ba2a355, with the fix below | 14 | 74,359 | 1,194,428 | 761,899 | 20,336 | 138,811 | 0 |
 | `MoveFaultIT`, seed 1 | 8 moves | 14,247 | 493,852 | 429,507 | 25,513 | 28,500 | 0 |
 | `MoveFaultIT`, seed 2 | 8 moves | 13,927 | 494,677 | 428,847 | 25,080 | 27,850 | 0 |
 | `MoveFaultIT`, seed 3, at dd7a80df | 4 moves | 5,685 | 199,086 | 173,814 | 10,295 | 11,358 | 0 |
