@@ -105,6 +105,18 @@ Each row is one run, and adds to the row above unless it says otherwise.
 
 **Only the bound shows a gain here;** the other differences follow the steal. The third row stays because its longest delay exceeds the 9 s that 64 MiB hold, and because a node answers a `where` only by a query. No consumer moved in the last row.
 
+Three alternating runs of the same case for 22 s compare all kept changes, on a noisy host. The load ended after the last second, which shortened its delay.
+
+| | Before (4c2e4480) | After (064721e7) |
+| --- | --- | --- |
+| Read-back p50 | 6,062, 12,386, 2,736 | 99, 1,835, 73 |
+| Read-back p99, from the cold start | 15,335, 17,695, 10,945 | 6,717, 10,158, 7,569 |
+| The last second's p99 | 3,998, 10,879, 2,056 | 105, 811, 58 |
+| Failed reads | 0, 464, 0 | 0, 0, 0 |
+| Cores of steal | 3.8, 13.0, 1.5 | 3.6, 6.3, 2.7 |
+
+In the second pair the steal delayed the commits by seconds. `single-row` was not compared alternately.
+
 ### Moving to the replicas
 
 | Design | Result |
