@@ -129,6 +129,7 @@ Start with the [overall design](decisions/overall-design.md). The [promises](pro
 ### Testing
 
 - [Checking every answer](decisions/answer-checking.md)
+- [A sample of the fault campaign](decisions/fault-campaign-sample.md)
 - [What random SQL found on a whole cluster](decisions/differential-test.md)
 - [Can the tests fail?](decisions/safety-removals.md)
 - [Recorded checks of selections, tokens, binlog readers, group controls and moves](decisions/feature-checks.md)

@@ -119,7 +119,7 @@ violation: 18 and 8 faults of `clients`, 20 of `eviction`, and 7, 7 and 9 of `pr
 
 ## All profiles on one commit
 
-`361652e` ran 300 faults of all 119 kinds on 16 clusters, with the options in [performance](../../docs/performance.md#answers-under-faults).
+`361652e` ran 300 faults of all 119 kinds on 16 clusters, with the options that docs/performance.md listed then.
 All passed at the first attempt: 151 failovers, 2,506,831 acknowledged writes, 24,278,514 events and 14,203,248 reads. No limit, seed or workload was changed.
 
 - The three clusters that had failed on `ad9bba5` passed, again five at once on 32 cores. Only 10 of that plan's 20 clusters ran.

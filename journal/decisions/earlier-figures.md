@@ -271,3 +271,72 @@ Rows marked * were measured while the machine was busy with other work.
 | Refilling an empty follower's log with 1.05 million entries* | 4.6 s (one run) | The same |
 | `cluster start` of one shard*; `cluster status`* | 10 s; 1.0 s, or 2.1 s with a paused node (one run each) | `time` |
 | `demo` on two cores | 59 s (one run) | `taskset -c 0,1 bin/tidemark demo` |
+
+## Answers under faults
+
+One run of the [long fault set](../../docs/testing.md#fault-tests) for the release 80b3936 used 15 clusters, each on its own 8-core machine, divided between MySQL 8.4.2 and 9.3.0 and between JDK 17 and 25.
+Thirteen passed: outside the [documented exceptions](../../docs/mysql-defects.md), no write was lost, no event or read was wrong, and no fault delayed another shard by more than 5 s.
+
+| `-Dfault.profile` | `-Dfault.seed` | `-Dfault.skip` + `-Dfault.count` of each cluster |
+| --- | --- | --- |
+| `repair` | 1901 | 0+12, 12+12, 24+12, 36+11, 47+11 |
+| `sql` | 1902 | 0+7, 7+6, 13+7 (failed), 20+6, 26+6 (failed), 32+7, 39+6, 45+7 |
+| `clients` | 1904 | 12+12 |
+| `eviction` | 1905 | 0+15 |
+
+| Checked in the clusters that passed | `repair` | `sql` | `clients` | `eviction` | Total |
+| --- | --- | --- | --- | --- | --- |
+| Clusters | 5 | 6 | 1 | 1 | 13 |
+| Faults | 58 | 39 | 12 | 15 | 124 |
+| Failovers | 21 | 18 | 4 | 7 | 50 |
+| Acknowledged writes | 907,153 | 1,050,842 | 94,784 | 146,309 | 2,199,088 |
+| Random SQL statements | 0 | 148,443 | 0 | 0 | 148,443 |
+| Events with rows | 10,669,536 | 12,356,064 | 1,106,250 | 1,715,784 | 25,847,634 |
+| Events handled by a consumer group | 1,779,057 | 2,060,114 | 184,684 | 286,579 | 4,310,434 |
+| Answered reads | 6,739,475 | 7,272,276 | 683,527 | 953,213 | 15,648,491 |
+| Retryable refusals | 22,120 | 24,846 | 1,440 | 5,135 | 53,541 |
+| Snapshots | 379 | 402 | 47 | 49 | 877 |
+
+The `repair` profile ran before quarantined copies were [kept from becoming primary](../../docs/quarantine.md#the-copy-without-marks). One was promoted 18 times, after which 68,970 answers lacked the unlogged change.
+`repair` restored it in 16 cases. In two, the fault had destroyed the only copy, and the change was lost.
+
+Neither failure showed a lost write or a stale read:
+
+- A transaction without a table map [quarantined all open tables](../../docs/quarantine.md#causes). Consumers of six unchanged tables in another database received
+  `cascade` events without values, which the load counts as wrong answers. Only the writer's locked tables are quarantined now.
+- Random SQL kept tables quarantined, so a switchover was refused after 10 s. The test now accepts that refusal in this profile.
+
+On the release before 80b3936, ten `nodes` clusters passed 200 faults and two `production`
+clusters passed 20 (`-Dfault.seed=1`). There, a single fault of the primary paused commits for at most 1.1 s after it was killed, 1.6 s after its disk stalled, 1.7 s
+after it was cut off from its peers, and 2.1 s after its node or MySQL was paused, which misses the target of 2 s.
+
+## Recovery times
+
+Recorded by 5801ceb8, and the group's takeover by 1b60427d. At 1,458 transactions a second on 128 writer connections; median and worst of five, from [`RecoveryTimeIT`](../../docs/testing.md#fault-tests).
+
+| Fault | Pause in commits, ms | Pause in events, ms | Longest read, ms |
+| --- | --- | --- | --- |
+| Primary killed | 329 / 449 | 317 / 390 | 24 / 26 |
+| Primary frozen | 1,194 / 1,221 | 1,150 / 1,179 | 16 / 24 |
+| Primary's MySQL frozen | 1,602 / 1,616 | 1,576 / 1,595 | 15 / 19 |
+| Switchover | 168 / 197 | 172 / 202 | 7 / 41 |
+| Replica killed | 33 / 58 | 60 / 126 | 39 / 61 |
+| Replica frozen | 22 / 30 | 329 / 468 | 16 / 111 |
+
+The primary served no read while a replica was lost. A consumer group took over a killed or paused member's shards in 2.4 to 3.5 s (12 trials of `experiments/client-routing/group_takeover.py`).
+
+On a saturated machine, 25 primary kills paused commits for 613 ms at the median and 1,409 ms at most. At the long fault set's lower rate, eight partitions of the primary from its peers paused them for at most 1,507 ms.
+
+A failover leaves a backlog, and one replica to serve it. In these single runs, 300 keys-only consumers need 186 MB/s, and the lost primary serves again after about 15 s.
+
+```sh
+experiments/overload-recovery/run_scenario.py --link 200 --target primary --kill --outages 5 --consumers 300 --keys-only --duration 40s
+```
+
+| Each node's link, MB/s | Highest p99 in one second | From the fault until p99 is below 100 ms |
+| --- | --- | --- |
+| 200 | 1.6 s | 12 s |
+| 186 | 2.0 s | 17 s |
+| 172 | 3.6 s | 17 s |
+
+In the last two, packet loss made the replica seem silent to some consumers, and they used the primary for up to 5 s.
