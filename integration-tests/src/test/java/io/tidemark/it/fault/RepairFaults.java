@@ -65,10 +65,13 @@ final class RepairFaults implements FaultWrapper {
   public Map<String, Long> runFault(Scenario scenario, Scenario.Roles roles, Injector injector)
       throws Exception {
     counts.clear();
+    // A line names only the first quarantined table, which can be that of an earlier fault.
+    List<String> earlierPromotions = logs.findLines(INEXACT_PROMOTION_MESSAGE);
     try (UnloggedTable table = new UnloggedTable(faultCluster, roles.getShard(), tableCount++);
         LossOperator operator = new LossOperator(cluster, roles.getShard())) {
       injectDuringRepair(scenario, roles, table, injector);
-      List<String> promotions = logs.findLines(INEXACT_PROMOTION_MESSAGE + table.getLogPattern());
+      List<String> promotions = new ArrayList<>(logs.findLines(INEXACT_PROMOTION_MESSAGE));
+      promotions.removeAll(earlierPromotions);
       if (!operator.hasAcceptedLoss() || !scenario.name().matches(LOSSY_NAME_PATTERN)) {
         assertThat(promotions).as("promotions although an exact copy was left").isEmpty();
       }

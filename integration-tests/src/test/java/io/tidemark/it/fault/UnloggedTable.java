@@ -99,11 +99,6 @@ final class UnloggedTable implements AutoCloseable {
     return new TableName(database, "parent");
   }
 
-  /** Returns a regular expression for the part of a log line that ends with this database. */
-  String getLogPattern() {
-    return ".*" + database + "\\.";
-  }
-
   /** Commits version 1, and leaves {@code writer} in a transaction that blocks the repair. */
   void updateAndLockMiddleRow(Connection writer) throws Exception {
     writer.setCatalog(database);
