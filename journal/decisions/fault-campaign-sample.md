@@ -14,9 +14,16 @@ Earlier attempts on 4 cores never reached their first fault. The complete plans 
 | Three clusters at a time | Not tried, because two saturated the cores |
 | Windows of the plan (`fault.skip`, `fault.count`) | Chosen where a whole cluster did not fit, so that each profile ran |
 
-Clusters and windows were picked greedily, by the number of scenarios that no earlier pick had. No limit, seed or workload was changed, and nothing was repeated.
-[Performance](../../docs/performance.md#answers-under-faults) has the selections and counts: 141 faults in 11 clusters, and no failure.
-The guess that so many changes would break a profile at once was wrong. The sample is too small to show the absence of rare bugs.
+Clusters and windows were picked greedily, by the number of scenarios that no earlier pick had. No limit, seed or workload was changed. Only the failed cluster was repeated.
+[Performance](../../docs/performance.md#answers-under-faults) has the selections and counts: 146 faults in 12 clusters.
+The guess that so many changes would break the product at once was wrong. The sample is too small to show the absence of rare bugs.
+
+## The one failure
+
+`repair` with `fault.skip=302` and `fault.count=5` failed on dd7a80df in its third fault, `empty-disk-primary-in-quarantine`, with at least 269 stale answers. The first came 250 ms after the test's own
+`force-promote --accept-data-loss`, after which they are allowed. The test looked for that promotion in the log by its table's name. The emptied node had replayed the log and quarantined the
+previous fault's table again, and the line names only the first table: `unlogged_1.parent and 1 more`. The same search could have missed a promotion beside an exact copy.
+`RepairFaults` now counts every promotion that is logged during the fault. With that change and the same server code, the same window passed.
 
 ## What the logs showed
 
@@ -35,7 +42,7 @@ Each is listed under the first profile that has it. A scenario that ran in one p
 | --- | --- |
 | `nodes` | `empty-disk-primary`, `empty-disk-without-leader`, `kill-both-in-clone`, `kill-both-in-rewind`, `kill-mysql-in-clone`, `kill-mysql-in-promotion`, `kill-node-in-acknowledgment-stall`, `kill-node-in-promotion`, `kill-node-in-rewind`, `old-disk-primary`, `old-disk-replica`, `partition-long-replica`, `partition-outgoing-replica`, `partition-replica`, `reboot-all`, `setting-binlog_row_image=MINIMAL`, `stop-both-in-acknowledgment-stall`, `stop-mysql-in-promotion`, `stop-mysql-in-rewind`, `stop-mysql-replica`, `stop-node-in-acknowledgment-stall`, `stop-node-in-promotion`, `stop-node-primary`, `stop-node-replica`, `term-both-in-acknowledgment-stall`, `term-both-in-rewind`, `term-mysql-primary`, `term-node-in-promotion`, `term-node-in-rewind` |
 | `clients` | `all-gateways-partition-from-shard`, `client-partition-both-replicas`, `client-partition-replica`, `gateway-partition-from-clients`, `gateway-term` |
-| `repair` | `disk-power-loss-all-in-quarantine`, `disk-power-loss-all-in-repair`, `disk-power-loss-primary-in-quarantine`, `disk-power-loss-primary-in-repair`, `disk-power-loss-replica-in-quarantine`, `disk-power-loss-replica-in-repair`, `empty-disk-primary-in-quarantine`, `empty-disk-primary-in-repair`, `empty-disk-replica-in-repair`, `kill-mysql-primary-in-quarantine`, `kill-mysql-primary-in-repair`, `kill-node-in-clone-in-repair`, `kill-node-in-promotion-in-quarantine`, `kill-node-in-promotion-in-repair`, `kill-node-replica-in-quarantine`, `kill-node-replica-in-repair`, `old-disk-primary-in-repair`, `old-disk-replica-in-quarantine`, `partition-primary-in-quarantine`, `partition-replica-in-quarantine`, `reboot-all-in-repair`, `reboot-primary-in-quarantine`, `reboot-primary-in-repair`, `reboot-replica-in-repair`, `stop-mysql-primary-in-quarantine`, `stop-mysql-primary-in-repair`, `stop-mysql-replica-in-repair`, `stop-node-primary-in-quarantine`, `stop-node-primary-in-repair`, `stop-node-replica-in-quarantine`, `stop-node-replica-in-repair`, `switchover-in-repair`, `term-mysql-primary-in-quarantine`, `term-mysql-primary-in-repair`, `term-mysql-replica-in-quarantine`, `term-node-primary-in-repair`, `term-node-replica-in-quarantine`, `term-node-replica-in-repair` |
+| `repair` | `disk-power-loss-all-in-repair`, `disk-power-loss-primary-in-quarantine`, `disk-power-loss-primary-in-repair`, `disk-power-loss-replica-in-quarantine`, `disk-power-loss-replica-in-repair`, `empty-disk-primary-in-repair`, `empty-disk-replica-in-repair`, `kill-mysql-primary-in-quarantine`, `kill-mysql-primary-in-repair`, `kill-node-in-clone-in-repair`, `kill-node-in-promotion-in-repair`, `kill-node-replica-in-quarantine`, `kill-node-replica-in-repair`, `old-disk-primary-in-repair`, `old-disk-replica-in-quarantine`, `partition-primary-in-quarantine`, `partition-replica-in-quarantine`, `reboot-all-in-repair`, `reboot-primary-in-quarantine`, `reboot-primary-in-repair`, `reboot-replica-in-repair`, `stop-mysql-primary-in-quarantine`, `stop-mysql-primary-in-repair`, `stop-mysql-replica-in-repair`, `stop-node-primary-in-quarantine`, `stop-node-primary-in-repair`, `stop-node-replica-in-quarantine`, `switchover-in-repair`, `term-mysql-primary-in-quarantine`, `term-mysql-primary-in-repair`, `term-mysql-replica-in-quarantine`, `term-node-primary-in-repair`, `term-node-replica-in-quarantine`, `term-node-replica-in-repair` |
 | `slow` | `slow-both-primary`, `slow-node-primary`, `slow-replica`, `stalling-mysql-primary`, `stalling-node-primary`, `stalling-primary-in-switchover` |
 | `pools` | `all-gateways-pool-stop`, `gateway-pool-kill`, `pool-rolling-restart`, `whole-pool-kill`, `whole-pool-stop` |
 | `zones` | `kill-source-in-balancing`, `kill-target-in-balancing`, `kill-third-in-balancing`, `silent-zone`, `term-target-in-balancing` |
