@@ -340,3 +340,33 @@ experiments/overload-recovery/run_scenario.py --link 200 --target primary --kill
 | 172 | 3.6 s | 17 s |
 
 In the last two, packet loss made the replica seem silent to some consumers, and they used the primary for up to 5 s.
+
+## Cost per shard on separate machines
+
+These two sections stood in docs/sizing.md. The figure for 48 shards is of 9de9c227. At a mean of 1,458 transactions a second per shard, with 300 directly connected consumers. The smaller clusters ran earlier builds, with several consumers per machine.
+
+| Shards | 2 | 4 | 48 |
+| --- | --- | --- | --- |
+| Server cores used per shard | 4.9 | 4.6, 4.6, 4.4 | 4.0 |
+
+## Direct connections or gateways
+
+Three alternating runs of 20 s each, with 4 shards, 300 consumers on 25 machines, and 8 [gateways](../../docs/gateways.md) on 5-core machines of their own:
+
+| Consumers connect to | Commit p50, ms | Read-back p50, ms | Read-back p99, ms | p99 of the best second, ms | Server cores, without gateways |
+| --- | --- | --- | --- | --- | --- |
+| The replicas | 17.4, 15.7, 16.9 | 36, 35, 36 | 606, 569, 205 | 76, 80, 63 | 18.6, 18.4, 17.6 |
+| Gateways | 10.4, 8.2, 9.7 | 22, 21, 23 | 557, 266, 297 | 44, 38, 45 | 12.8, 12.4, 12.1 |
+
+These runs had no pre-touched heaps, and stalls of heap growth dominate the p99 of both rows. A gateway's machine kept about 2 cores busy.
+
+Gateways were faster here, despite their hop, because replication no longer shares a link with the consumers. On links whose round trip does not grow with their load, direct connections are faster. These three alternating runs of 10 s have one shard, 2 gateways and 300 consumers, in network namespaces of one idle 32-core machine, with each server limited to 220 MB/s:
+
+```sh
+experiments/fleet/compare-gateways.sh 1760mbit direct gateway direct gateway direct gateway
+```
+
+| Consumers connect to | Read-back p50, ms | Read-back p99, ms | Server cores, without gateways |
+| --- | --- | --- | --- |
+| The replicas | 5.8, 5.8, 6.3 | 8.9, 8.8, 10.1 | 7.2, 7.0, 7.5 |
+| Gateways | 6.7, 6.6, 7.4 | 10.3, 10.2, 12.2 | 3.8, 3.8, 3.9 |

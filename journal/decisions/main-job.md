@@ -192,7 +192,7 @@ The layout of the previous set, with 4 cores for writers. One run each, in this 
 
 **Question.** Does the tail of 48 shards, which has three times as many starved machines, come within twice the floor too? Does a lost zone recover when two nodes can hand over, and do the replicas carry 300 consumers again?
 
-9de9c227 on the same 427 machines as before, but with 4 cores for writers. [docs/sizing.md](../../docs/sizing.md#48-shards) has the command and the counts.
+9de9c227 on the same 427 machines as before, but with 4 cores for writers. [docs/sizing.md](../../docs/sizing.md#48-shards) has the command. None of the 3.31 billion read-backs through gateways was wrong, at 380 bytes each.
 The runs were in this order: gateways, the floor, direct, the lost zone, 1.5 times the peak, and key skew 0.99. The model's gateway and direct patterns did not run.
 
 **The target is narrowly missed: 116 ms is 2.3 times the floor,** against 11 times before. The hosts were quieter too: they withheld 0.2 cores of the median node instead of 0.45, and the floor was 51 instead of 67.
@@ -269,3 +269,38 @@ Subscribers of the batch jobs' tables had a p99 of 24 s in the second build's fi
 ## Full size on the final code
 
 **Question.** Does the final code keep the previous run's figures and answers at 48 shards? How far is each path from the model of its own pattern, which has not run at this size with pools? That separates what 300 readers cost on these machines from what Tidemark adds.
+
+dd7a80df on the same layout of 427 machines, in a new cluster. [docs/sizing.md](../../docs/sizing.md#48-shards) has the command and the counts.
+The order was: gateways, the three models, direct, the lost zone, 1.5 times the peak, and key skew 0.99. None of their 9.8 billion read-backs was wrong, failed or missing, and no primary answered one. One consumer machine's samples were not collected.
+
+**The previous result did not repeat: 381 ms is 8.3 times the floor,** against 116 and 2.3. The commit path and the handover rule are the same in both builds, and the tail is the commits', so I attribute the difference to the hosts; the builds did not run side by side.
+The floor hides that difference, at 46 against 51 ms: it lasts 10 s, needs few cores and has no lock on a busy row.
+
+| From the scheduled commit to | Floor | Model with gateways | Through gateways | p99 by shard: median, 90%, last | p99 by consumer machine: median, 90%, last |
+| --- | --- | --- | --- | --- | --- |
+| The acknowledgment | 4.3 / 35 | 6.5 / 42 | 9.7 / 362 | 48, 557, 2,884 | |
+| The event | 6.8 / 38 | 15 / 76 | 18 / 373 | 70, 586, 2,900 | 369, 377, 449 |
+| The verified read-back | 9.0 / 46 | 19 / 110 | **22 / 381** | 95, 594, 2,900 | 373, 391, 489 |
+
+| Median machine | Cores: Java, MySQL, kernel and tunnel, idle | Withheld by the host (highest) | Disk busy | MB/s out | Packets/s | Round trip |
+| --- | --- | --- | --- | --- | --- | --- |
+| First primary | 0.7, 0.7, 0.7, 1.6 | 0.3 (2.1) | 41% | 4 | 9,600 | 2.6 / 29 |
+| Other node | 0.7, 0.3, 0.7, 1.9 | 0.3 (2.1) | 38% | 10 | 9,600 | 2.6 / 25 |
+| Gateway | 1.0, none, 0.9, 1.6 | 0.3 (1.9) | 0 | 72 | 13,100 | 2.9 / 27 |
+| Two consumers | 0.8, none, 0.5, 4.1 | 0.4 (2.8) | 0 | 51 in | 5,000 | 2.6 / 30 |
+
+| Last | Why |
+| --- | --- |
+| Shard 13, at 2.9 s | Two of its machines lost about a core each. It handed over to the second of them during the warm-up, and to the third only 97 s later |
+| Shards 29, 7, 41 and 9, at 0.6 to 1.1 s | The other four handovers of the measured time. Their primaries ran 24 to 56% of the time |
+| The other 43 shards | 75 to 226 ms |
+
+- **The model of the gateways' pattern misses twice the floor too, at 2.4 times.** It has no database, TLS or decoding, but also never leaves a slow machine. The median shard, at 95 ms, is below that model's p99, so most of what the fan-out adds is the machines' and not Tidemark's.
+- **Direct collapsed on two shards, at 39 / 9,503** against the model's 28 / 175 and the previous run's 34 / 253. The consumers of shards 1 and 2, two of the three busiest, were 5 to 19 s behind. Their replicas had 0.6 to 0.8 idle cores and lost at most 0.5, so this is Tidemark's own cost and not the hosts'. It was not profiled. [On one machine](one-machine-comparison.md), replicas also use more CPU than e2265c8d's. Shard 13's commits were 5 s behind.
+- **The lost zone cost less than before, and still misses its target.** Commits paused for up to 2.3 s, against a target of 2, and later backlogs reached 1.7 s instead of 6.
+- **1.5 times the peak** had 29 / 1,802, and at key skew 0.99, 6.4% of the writes were never sent.
+
+**What stands in the way, in order:**
+1. The commits of starved machines. One slow shard of 48 is 2% of the samples, so it sets the p99. A handover leaves a backlog of about a second, and a shard with two starved machines has no fast quorum.
+2. These machines' own tail with 300 readers, which is above twice the floor in the model.
+3. Without gateways, a replica's CPU for consumers that are behind.
