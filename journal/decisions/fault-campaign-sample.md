@@ -23,7 +23,7 @@ The guess that so many changes would break the product at once was wrong. The sa
 `repair` with `fault.skip=302` and `fault.count=5` failed on dd7a80df in its third fault, `empty-disk-primary-in-quarantine`, with at least 269 stale answers. The first came 250 ms after the test's own
 `force-promote --accept-data-loss`, after which they are allowed. The test looked for that promotion in the log by its table's name. The emptied node had replayed the log and quarantined the
 previous fault's table again, and the line names only the first table: `unlogged_1.parent and 1 more`. The same search could have missed a promotion beside an exact copy.
-`RepairFaults` now counts every promotion that is logged during the fault. With that change and the same server code, the same window passed.
+`RepairFaults` now counts every promotion that is logged during the fault. With that change and the same server code, the same window passed. A review found that this accepted a promotion for another table or shard, so the test now also requires its own table's mark on each node, and a node of its own shard.
 
 ## What the logs showed
 

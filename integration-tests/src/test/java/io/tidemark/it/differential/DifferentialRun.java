@@ -114,7 +114,7 @@ public final class DifferentialRun implements AutoCloseable {
               }
             });
     boolean isLossAccepted;
-    try (LossOperator operator = new LossOperator(cluster, shard)) {
+    try (LossOperator operator = new LossOperator(cluster, shard, table -> true)) {
       fault.call();
       isLossAccepted = operator.hasAcceptedLoss();
     } finally {

@@ -68,10 +68,17 @@ final class RepairFaults implements FaultWrapper {
     // A line names only the first quarantined table, which can be that of an earlier fault.
     List<String> earlierPromotions = logs.findLines(INEXACT_PROMOTION_MESSAGE);
     try (UnloggedTable table = new UnloggedTable(faultCluster, roles.getShard(), tableCount++);
-        LossOperator operator = new LossOperator(cluster, roles.getShard())) {
+        LossOperator operator =
+            new LossOperator(cluster, roles.getShard(), table.getName().toString()::equals)) {
       injectDuringRepair(scenario, roles, table, injector);
       List<String> promotions = new ArrayList<>(logs.findLines(INEXACT_PROMOTION_MESSAGE));
       promotions.removeAll(earlierPromotions);
+      assertThat(promotions)
+          .as("promotions, which must be in the shard of the fault")
+          .allMatch(
+              line ->
+                  roles.listNodes().stream()
+                      .anyMatch(node -> line.startsWith(node.getId() + ": ")));
       if (!operator.hasAcceptedLoss() || !scenario.name().matches(LOSSY_NAME_PATTERN)) {
         assertThat(promotions).as("promotions although an exact copy was left").isEmpty();
       }
