@@ -74,7 +74,8 @@ final class QuarantineFile {
   void loadState(long lastPosition) throws IOException {
     lossFile.loadPosition();
     quarantine.restoreState(() -> readState(lastPosition), this::storeState);
-    ByteBuffer content = LogFiles.readEnvelope(firstPositionsFile);
+    ByteBuffer content =
+        Files.exists(firstPositionsFile) ? LogFiles.readEnvelope(firstPositionsFile) : null;
     if (content != null) {
       quarantine.restoreFirstPositions(
           List.of(Json.fromBytes(copyBytes(content), QuarantineEnd.Table[].class)));
